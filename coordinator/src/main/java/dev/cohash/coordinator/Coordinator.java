@@ -1,6 +1,5 @@
 package dev.cohash.coordinator;
 
-import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.catalog.Role;
@@ -9,7 +8,6 @@ import dev.cohash.console.ConsoleServer;
 import dev.cohash.console.ConsoleWarmUp;
 import dev.cohash.coordinator.monitoring.CoordinatorPoller;
 import dev.cohash.coordinator.monitoring.Monitoring;
-import dev.cohash.coordinator.query.MemoryRetryQueue;
 import dev.cohash.coordinator.query.RetentionCheck;
 import dev.cohash.coordinator.role.RoleLookup;
 import dev.cohash.coordinator.role.SavedQueries;
@@ -135,7 +133,6 @@ public final class Coordinator implements AutoCloseable {
         metadata,
         new QueryDispatcher(transport, health),
         new RetentionCheck(transport),
-        new MemoryRetryQueue(Ticker.systemTicker()),
         loader,
         monitoring,
         SpillStore.openStore(config.dataDirectory().resolve("spill")),

@@ -14,6 +14,7 @@ import dev.cohash.dispatch.coordinator.SamplePrefix;
 import dev.cohash.dispatch.wave.Activity;
 import dev.cohash.dispatch.wave.Demand;
 import dev.cohash.dispatch.wave.ExecutionPhase;
+import dev.cohash.dispatch.wave.RetryCause;
 import dev.cohash.dispatch.wave.ScanSize;
 import dev.cohash.dispatch.wave.ScheduledQuery;
 import dev.cohash.dispatch.wave.Wave;
@@ -185,6 +186,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
                 firstWaveEnd.countDown();
               });
     }
+    Optional.ofNullable(exactAttempt).ifPresent(ExactAttempt::cancelAttempt);
     ExactAttempt attempt = new ExactAttempt(activityListener);
     exactAttempt = attempt;
     // The second execution has its own memory account, since the first one's may be revoked.
@@ -318,6 +320,14 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   @Override
   public boolean isAvoidableBySample(SqlException error) {
     return error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES || SizeErrors.isSizeError(error);
+  }
+
+  /** The accounts of a query that ran alone can be what its error counts as those of others. */
+  @Override
+  public Optional<RetryCause> findRetryCause(SqlException error, boolean wasConcurrent) {
+    return wasConcurrent && RetryCause.isContentionError(error)
+        ? Optional.of(RetryCause.CONTENTION)
+        : Optional.empty();
   }
 
   /** Makes {@link #awaitAnswer} fail with SQLSTATE 57014. */

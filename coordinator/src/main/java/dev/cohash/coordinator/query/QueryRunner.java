@@ -86,7 +86,6 @@ public final class QueryRunner {
   private final MetadataService metadata;
   private final QueryDispatcher dispatcher;
   private final RetentionCheck retentionCheck;
-  private final MemoryRetryQueue memoryRetryQueue;
   private final Monitoring monitoring;
   private final SessionSettings settings;
   private final Role loginRole;
@@ -118,7 +117,6 @@ public final class QueryRunner {
       MetadataService metadata,
       QueryDispatcher dispatcher,
       RetentionCheck retentionCheck,
-      MemoryRetryQueue memoryRetryQueue,
       Monitoring monitoring,
       SessionSettings settings,
       Role loginRole,
@@ -134,7 +132,6 @@ public final class QueryRunner {
     this.metadata = metadata;
     this.dispatcher = dispatcher;
     this.retentionCheck = retentionCheck;
-    this.memoryRetryQueue = memoryRetryQueue;
     this.monitoring = monitoring;
     this.settings = settings;
     this.loginRole = loginRole;
@@ -224,11 +221,6 @@ public final class QueryRunner {
                 new DisclosureGuard(query.plan()).runQuery(() -> write.applyAsLong(progress)));
   }
 
-  /** Runs {@code jobs}, the part of a write that holds memory on the nodes outside any query. */
-  public long runWriteJobs(Supplier<Long> jobs) {
-    return memoryRetryQueue.runWrite(user, jobs);
-  }
-
   /**
    * Returns the evaluator for the recursive queries of one statement. Their steps must be exact, so
    * a query that has to be answered despite missing partitions cannot have a step that reads any.
@@ -249,7 +241,7 @@ public final class QueryRunner {
             "SET cohash.answer_mode = exact, or make the table DISTRIBUTED REPLICATED.");
       }
       return new DisclosureGuard(plan)
-          .runQuery(() -> dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, deadlineNanos, _ -> {}))
+          .runQuery(() -> runWaves(plan, pinned, AnswerMode.EXACT, 100, deadlineNanos, _ -> {}))
           .rows();
     };
   }
@@ -579,7 +571,7 @@ public final class QueryRunner {
   private Answer executePlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
     Function<Consumer<String>, Answer> execution =
-        listener -> dispatchPlan(plan, read, mode, samplePercent, deadlineNanos, listener);
+        listener -> runWaves(plan, read, mode, samplePercent, deadlineNanos, listener);
     return plan.readsUserTable()
         ? monitoring
             .getQueryLog()
@@ -604,20 +596,6 @@ public final class QueryRunner {
         Planner.estimateRowCount(
             plan, state.catalog(), state.manifest(), () -> checkPlanning(deadlineNanos));
     return (long) (rowCount * samplePercent / 100 * plan.root().getOutputs().size() * Long.BYTES);
-  }
-
-  private Answer dispatchPlan(
-      QueryPlan plan,
-      StateRead read,
-      AnswerMode mode,
-      double samplePercent,
-      long deadlineNanos,
-      Consumer<String> timelineListener) {
-    Supplier<Answer> attempt =
-        () -> runWaves(plan, read, mode, samplePercent, deadlineNanos, timelineListener);
-    return plan.readsUserTable()
-        ? memoryRetryQueue.runQuery(user, deadlineNanos, this::checkCancellation, attempt)
-        : attempt.get();
   }
 
   private Answer runWaves(

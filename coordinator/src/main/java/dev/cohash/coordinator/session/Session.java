@@ -120,7 +120,6 @@ public final class Session implements ClientSession {
             services.metadata(),
             services.dispatcher(),
             services.retentionCheck(),
-            services.memoryRetryQueue(),
             services.monitoring(),
             settings,
             loginRole,

@@ -1,7 +1,6 @@
 package dev.cohash.coordinator.session;
 
 import dev.cohash.coordinator.monitoring.Monitoring;
-import dev.cohash.coordinator.query.MemoryRetryQueue;
 import dev.cohash.coordinator.query.RetentionCheck;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.load.LoadService;
@@ -13,7 +12,6 @@ public record SessionServices(
     MetadataService metadata,
     QueryDispatcher dispatcher,
     RetentionCheck retentionCheck,
-    MemoryRetryQueue memoryRetryQueue,
     LoadService loader,
     Monitoring monitoring,
     SpillStore spillStore,

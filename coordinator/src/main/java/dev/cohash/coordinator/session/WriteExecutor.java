@@ -168,12 +168,10 @@ record WriteExecutor(
                     transaction.getStatus() != TransactionStatus.IDLE
                         || execution.inStatementList(),
                     readsPinnedVersion);
-            return queryRunner.runWriteJobs(
-                () ->
-                    batch.writeOnNodes(
-                        write,
-                        query.read().state().manifest(),
-                        progressListener.andThen(rowCount -> checkDeadline(query, rowCount))));
+            return batch.writeOnNodes(
+                write,
+                query.read().state().manifest(),
+                progressListener.andThen(rowCount -> checkDeadline(query, rowCount)));
           });
     }
   }

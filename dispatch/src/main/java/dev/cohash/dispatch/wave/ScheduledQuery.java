@@ -7,6 +7,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.rpc.EventLoop;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each wave, and the group sample, goes from {@code UNSTARTED} through {@code RUNNING} to {@code
  * ENDED}. The query ends when the last wave succeeds, when an error of that wave is the query's
- * own, when no better answer can arrive, or at the deadline.
+ * own, when no better answer can arrive, or at the deadline. If it would end with an error that has
+ * a {@link RetryCause}, its last wave is {@code UNSTARTED} again instead.
  */
 public final class ScheduledQuery<T> {
   private enum State {
@@ -70,6 +72,10 @@ public final class ScheduledQuery<T> {
   final Run firstWave = new Run();
   volatile Run lastWave = new Run();
   final Timeline timeline;
+  final Retries retries;
+
+  /** Whether another query has been open since the last retry, or else since the start. */
+  boolean isConcurrent;
 
   /** The time that the first waves of all unanswered competitors would take. */
   long backlogNanos;
@@ -113,6 +119,7 @@ public final class ScheduledQuery<T> {
     this.answerListener = answerListener;
     budget = demand.budget();
     timeline = new Timeline(budget.startNanos());
+    retries = new Retries(budget.deadlineNanos());
     // The nodes divide their cores among long scans by the useful shares.
     startsWithFirstWave = hasCompetitors && scanSize.isScanBound() && demand.maxFraction() == 1;
   }
@@ -280,7 +287,7 @@ public final class ScheduledQuery<T> {
                 || nowNanos - firstWave.startNanos < budget.getFirstWaveTimeoutNanos()
                 || nowNanos - budget.getFinalStageStartNanos() >= 0
             : isFirstWaveDue(nowNanos);
-    return lastWave.state == State.UNSTARTED && !awaitsFirstWave;
+    return lastWave.state == State.UNSTARTED && !awaitsFirstWave && !retries.isWaiting();
   }
 
   /** {@code latencyListener} receives the nanoseconds of a successful wave. */
@@ -315,14 +322,29 @@ public final class ScheduledQuery<T> {
         (_, failure) -> {
           if (failure == null) {
             result.complete(requireNonNull(keptAnswer).value());
-          } else if (allowsSample()
-              && failure instanceof SqlException error
-              && runner.isAvoidableBySample(error)) {
+          } else if (!(failure instanceof SqlException error)) {
+            result.completeExceptionally(failure);
+          } else if (allowsSample() && runner.isAvoidableBySample(error)) {
             lastWaveError = error;
           } else {
-            result.completeExceptionally(failure);
+            retryOrFail(error);
           }
         });
+  }
+
+  /** Queues the last wave again if that may avoid {@code error}, and otherwise fails the query. */
+  private void retryOrFail(SqlException error) {
+    long nowNanos = eventLoop.getTimeNanos();
+    Optional<RetryCause> cause = runner.findRetryCause(error, isConcurrent);
+    if (cause.isEmpty() || !retries.tryAddRetry(cause.get(), error, nowNanos)) {
+      result.completeExceptionally(retries.selectError(error));
+      return;
+    }
+    timeline.recordEvent(nowNanos, "last awaits a retry");
+    lastWave = new Run();
+    lastWaveError = null;
+    groupSampleState = State.UNSTARTED;
+    isConcurrent = false;
   }
 
   /** Applies the transitions that need no capacity: the group sample, and the end of the query. */
@@ -346,10 +368,12 @@ public final class ScheduledQuery<T> {
               replaceAnswer(answer.get());
             }
           });
-    } else if (lastWaveError != null
-        && groupSampleState != State.RUNNING
-        && (hasAnswer() || firstWave.state == State.ENDED)) {
-      finishQuery(lastWaveError);
+    } else if (lastWaveError != null && groupSampleState != State.RUNNING) {
+      if (hasAnswer()) {
+        finishQuery(lastWaveError);
+      } else if (firstWave.state == State.ENDED) {
+        retryOrFail(lastWaveError);
+      }
     }
   }
 
@@ -465,7 +489,7 @@ public final class ScheduledQuery<T> {
   private void finishQuery(SqlException errorWithoutAnswer) {
     WaveAnswer<T> kept = keptAnswer;
     if (kept == null) {
-      result.completeExceptionally(errorWithoutAnswer);
+      result.completeExceptionally(retries.selectError(errorWithoutAnswer));
     } else {
       result.complete(kept.value());
     }

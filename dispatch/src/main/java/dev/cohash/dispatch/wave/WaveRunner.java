@@ -11,7 +11,8 @@ import java.util.function.Consumer;
  */
 public interface WaveRunner<T> {
   /**
-   * Starts {@code wave}; called once for each kind, or again after {@link #stopLastWave}.
+   * Starts {@code wave}; called once for each kind, or again after {@link #stopLastWave} or for a
+   * retry.
    *
    * @param activityListener receives each change of the wave's activity, on any thread
    */
@@ -28,6 +29,14 @@ public interface WaveRunner<T> {
 
   /** Returns whether a smaller answer may be returned although the last wave has {@code error}. */
   boolean isAvoidableBySample(SqlException error);
+
+  /**
+   * Returns why the last wave, which has failed with {@code error} and holds no memory, should run
+   * again; empty if the error is final.
+   *
+   * @param wasConcurrent whether another query of this coordinator was open beside that wave
+   */
+  Optional<RetryCause> findRetryCause(SqlException error, boolean wasConcurrent);
 
   /** Stops the last wave, whose result is then ignored. */
   void stopLastWave();

@@ -184,6 +184,7 @@ public final class WaveScheduler {
   }
 
   private void addQuery(ScheduledQuery<?> query) {
+    query.isConcurrent = queries.stream().anyMatch(other -> !other.retries.isWaiting());
     queries.add(query);
     if (query.scanSize.partitionCount() == 0 && queries.size() <= MAX_LOCAL_WAVE_COUNT) {
       query.startLastWave(0);
@@ -261,6 +262,8 @@ public final class WaveScheduler {
                   * FIRST_WAVE_CORE_NANOS
                   / coreCount);
     }
+    endRetryWaits(nowNanos);
+    markConcurrentQueries();
     startLocalWaves(nowNanos);
     startFirstWaves(nowNanos);
     startLastWaves(nowNanos);
@@ -297,11 +300,41 @@ public final class WaveScheduler {
     }
   }
 
+  /** Makes the last waves due whose retries have waited long enough, the oldest query first. */
+  private void endRetryWaits(long nowNanos) {
+    List<ScheduledQuery<?>> waiting =
+        queries.stream().filter(query -> query.retries.isWaiting()).toList();
+    if (waiting.isEmpty()) {
+      return;
+    }
+    boolean isIdle = waiting.size() == queries.size();
+    Set<String> turnHolders =
+        queries.stream()
+            .filter(query -> query.retries.holdsTurn())
+            .map(query -> query.demand.user())
+            .collect(Collectors.toCollection(HashSet::new));
+    for (ScheduledQuery<?> query : waiting) {
+      if (query.retries.tryEndWait(nowNanos, isIdle, turnHolders.contains(query.demand.user()))) {
+        isIdle = false;
+        if (query.retries.holdsTurn()) {
+          turnHolders.add(query.demand.user());
+        }
+      }
+    }
+  }
+
+  private void markConcurrentQueries() {
+    if (queries.stream().filter(query -> !query.retries.isWaiting()).limit(2).count() == 2) {
+      queries.forEach(query -> query.isConcurrent |= !query.retries.isWaiting());
+    }
+  }
+
   /** Starts the queries that read no partition. Those that wait for a node do not count. */
   private void startLocalWaves(long nowNanos) {
     List<ScheduledQuery<?>> due =
         queries.stream()
-            .filter(query -> query.scanSize.partitionCount() == 0 && query.isLastWaveUnstarted())
+            .filter(query -> query.scanSize.partitionCount() == 0)
+            .filter(query -> query.isLastWaveDue(nowNanos, isSaturated))
             .sorted(orderByCutoff(nowNanos, query -> query.demand.budget().getHalfTimeNanos()))
             .toList();
     if (due.isEmpty()) {

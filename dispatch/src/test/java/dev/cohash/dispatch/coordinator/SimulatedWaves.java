@@ -12,6 +12,7 @@ import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.dispatch.wave.Activity;
 import dev.cohash.dispatch.wave.Demand;
 import dev.cohash.dispatch.wave.ExecutionPhase;
+import dev.cohash.dispatch.wave.RetryCause;
 import dev.cohash.dispatch.wave.Wave;
 import dev.cohash.dispatch.wave.WaveAnswer;
 import dev.cohash.dispatch.wave.WaveRunner;
@@ -110,6 +111,11 @@ final class SimulatedWaves implements WaveRunner<FragmentResult> {
   @Override
   public boolean isAvoidableBySample(SqlException error) {
     return error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES;
+  }
+
+  @Override
+  public Optional<RetryCause> findRetryCause(SqlException error, boolean wasConcurrent) {
+    return Optional.empty();
   }
 
   @Override

@@ -85,6 +85,11 @@ final class FakeQuery implements WaveRunner<String> {
   }
 
   @Override
+  public Optional<RetryCause> findRetryCause(SqlException error, boolean wasConcurrent) {
+    return Optional.empty();
+  }
+
+  @Override
   public void stopLastWave() {
     lastWave = null;
   }

@@ -1,6 +1,5 @@
 package dev.cohash.execution.stage;
 
-import com.google.common.base.Throwables;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.Fragment;
@@ -17,14 +16,5 @@ public final class SizeErrors {
     return MemoryPool.LIMIT_HINT.equals(error.getHint())
         || MemoryPool.CONTENTION_HINT.equals(error.getHint())
         || Fragment.BROADCAST_LIMIT_HINT.equals(error.getHint());
-  }
-
-  /** Returns whether {@code error} or a cause of it is about memory that other work was holding. */
-  public static boolean isContentionError(SqlException error) {
-    return Throwables.getCausalChain(error).stream()
-        .anyMatch(
-            cause ->
-                cause instanceof SqlException failure
-                    && MemoryPool.CONTENTION_HINT.equals(failure.getHint()));
   }
 }
