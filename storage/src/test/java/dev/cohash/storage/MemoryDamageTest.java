@@ -100,14 +100,20 @@ class MemoryDamageTest {
       loader.loadBatch(store, Map.of(0, model.insertRows(300)));
       loader.loadBatch(store, Map.of(0, model.changeRows(10)));
       PartitionSnapshot snapshot = loader.getSnapshot(store, 0);
-      Map.Entry<Integer, Extent> deletions =
+      Map.Entry<Integer, List<Extent>> deletions =
           snapshot.getVersion().deletions().entrySet().iterator().next();
       TableSnapshot table = snapshot.getTable(deletions.getKey());
-      store.readSnapshots(() -> table.isDeleted(0));
+      store.readSnapshots(
+          () -> table.selectLiveRows(0, table.getOrdinalCount(), new int[table.getOrdinalCount()]));
 
-      flipBits(mapExtent(deletions.getValue(), arena), 0, 1);
+      flipBits(mapExtent(deletions.getValue().getFirst(), arena), 0, 1);
 
-      assertThatThrownBy(() -> store.readSnapshots(() -> table.isDeleted(0)))
+      assertThatThrownBy(
+              () ->
+                  store.readSnapshots(
+                      () ->
+                          table.selectLiveRows(
+                              0, table.getOrdinalCount(), new int[table.getOrdinalCount()])))
           .isInstanceOf(SqlException.class);
       assertThat(store.getReplicaStates()).isEmpty();
     }

@@ -87,6 +87,11 @@ final class CompactionPolicy {
     return ends;
   }
 
+  static boolean needsDeletionMerge(PartitionSnapshot snapshot) {
+    return snapshot.getVersion().deletions().keySet().stream()
+        .anyMatch(tableId -> snapshot.getDeletionLog(tableId).needsMerge());
+  }
+
   /** Returns the files that are largely garbage, and the smallest ones if there are too many. */
   static Set<DataFile> chooseFilesToEmpty(List<Extent> liveExtents) {
     Map<DataFile, Long> liveByteCounts = countLiveBytes(liveExtents);
@@ -159,7 +164,7 @@ final class CompactionPolicy {
         deletedCounts[runIndex] +=
             table == null
                 ? segment.getRowCount()
-                : table.getDeletedRows().countBits(end - segment.getRowCount(), end);
+                : table.getDeletedRows().countRows(end - segment.getRowCount(), end);
       }
     }
     return deletedCounts;

@@ -1,5 +1,6 @@
 package dev.cohash.storage.compaction;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -129,6 +130,7 @@ public final class Compactor {
     pending.removeIf(
         entry ->
             entry.getValue() == entry.getKey().getRuns().size()
+                && !CompactionPolicy.needsDeletionMerge(entry.getKey())
                 && entry.getKey().getVersion().listExtents().stream()
                     .map(Extent::file)
                     .noneMatch(filesToEmpty::contains));
@@ -182,7 +184,9 @@ public final class Compactor {
       PartitionSnapshot latest = replicas.getCurrent(task.partitionIndex);
       if (latest.getContentId() != 0 && (task.merger == null || task.merger.canRebase(latest))) {
         PartitionVersion version =
-            task.merger == null ? latest.getVersion() : task.merger.rebaseVersion(latest);
+            task.merger == null
+                ? mergeDeletionSets(latest, file)
+                : task.merger.rebaseVersion(latest);
         basesByVersion.put(
             erasure
                 .statistics
@@ -194,6 +198,18 @@ public final class Compactor {
     if (!basesByVersion.isEmpty()) {
       replicas.publishVersions(file, basesByVersion);
     }
+  }
+
+  private static PartitionVersion mergeDeletionSets(
+      PartitionSnapshot snapshot, DataFileWriter file) {
+    PartitionVersion version = snapshot.getVersion();
+    return new PartitionVersion(
+        version.partitionIndex(),
+        version.state(),
+        version.runs(),
+        Maps.toMap(version.deletions().keySet(), id -> snapshot.getDeletionLog(id).mergeSets(file)),
+        version.statistics(),
+        version.rootKeys());
   }
 
   private static List<Extent> listKeptExtents(

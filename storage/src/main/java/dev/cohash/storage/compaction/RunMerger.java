@@ -6,7 +6,6 @@ import dev.cohash.storage.bucket.BucketAssigner;
 import dev.cohash.storage.bucket.OrdinalMap;
 import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.bucket.SegmentSorter;
-import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.file.IntArray;
@@ -116,17 +115,15 @@ final class RunMerger {
   PartitionVersion rebaseVersion(PartitionSnapshot latest) {
     mergeRuns(latest, base.getRuns().size());
     PartitionVersion version = latest.getVersion();
-    Map<Integer, TableSnapshot> tables = latest.getTables();
-    Map<Integer, Extent> deletions = new TreeMap<>();
-    version
-        .deletions()
-        .forEach(
-            (tableId, extent) -> {
-              TableSnapshot table = tables.get(tableId);
-              if (table != null) {
-                translateDeletions(tableId, table.getDeletedRows(), extent, deletions);
-              }
-            });
+    Map<Integer, List<Extent>> deletions = new TreeMap<>();
+    for (int tableId : latest.getTables().keySet()) {
+      Renumbering renumbering = getRenumbering(tableId);
+      deletions.put(
+          tableId,
+          latest
+              .getDeletionLog(tableId)
+              .translateOrdinals(renumbering.keptCount, renumbering::translateOrdinal, file));
+    }
     return new PartitionVersion(
         version.partitionIndex(),
         version.state(),
@@ -187,7 +184,7 @@ final class RunMerger {
     int start = renumbering.getOldCount();
     OrdinalMap map = new OrdinalMap(start, end, scratch);
     try (Scratch tableScratch = scratch.openNested()) {
-      int liveCount = end - start - table.getDeletedRows().countBits(start, end);
+      int liveCount = end - start - table.getDeletedRows().countRows(start, end);
       IntArray ordinals = tableScratch.allocateInts(liveCount);
       IntArray parents = tableScratch.allocateInts(layout.hasParent() ? liveCount : 0);
       Renumbering parentRenumbering = getRenumbering(layout.parentTableId());
@@ -207,27 +204,6 @@ final class RunMerger {
           .writeSegment(run, assigner, rootKeys, renumbering.newCount, map, tableScratch);
       renumbering.maps.add(map);
       renumbering.newCount += liveCount;
-    }
-  }
-
-  private void translateDeletions(
-      int tableId, Bitmap deletedRows, Extent extent, Map<Integer, Extent> deletions) {
-    Renumbering renumbering = getRenumbering(tableId);
-    if (deletedRows.findSetBit(renumbering.keptCount) < 0) {
-      deletions.put(tableId, extent);
-      return;
-    }
-    Bitmap translated = Bitmap.allocateBitmap(scratch, renumbering.newCount);
-    for (int ordinal = deletedRows.findSetBit(0);
-        ordinal >= 0;
-        ordinal = deletedRows.findSetBit(ordinal + 1)) {
-      int newOrdinal = renumbering.translateOrdinal(ordinal);
-      if (newOrdinal != OrdinalMap.UNMAPPED) {
-        translated.setBit(newOrdinal);
-      }
-    }
-    if (translated.findSetBit(0) >= 0) {
-      deletions.put(tableId, file.writeFrame(output -> output.writeMemory(translated.memory())));
     }
   }
 

@@ -45,7 +45,7 @@ public record ApplySpace(long retainedBytes, long temporaryBytes, long sortedRow
   public static ApplySpace estimateDisplacedRows(
       PartitionSnapshot base, DeltaSet step, Scratch scratch) {
     Map<Integer, Bitmap> splitRows =
-        new RootKeyUpdate(base, step.findRootKeys(base)).findNewlySplitRows(scratch);
+        new RootKeyUpdate(base, step.findRootKeys(base)).findNewlySplitRows();
     if (splitRows.isEmpty() && !step.replacesParentOf(base.readLayouts())) {
       return NONE;
     }

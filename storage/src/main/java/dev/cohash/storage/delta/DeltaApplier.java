@@ -85,8 +85,7 @@ public final class DeltaApplier {
 
   private PartitionVersion writeVersion(ReplicaState state, DataFileWriter file) {
     RootKeyUpdate keyUpdate = new RootKeyUpdate(base, deltas.findRootKeys(base));
-    RowRemoval removal =
-        new RowRemoval(base, deltas, keyUpdate.findNewlySplitRows(scratch), scratch);
+    RowRemoval removal = new RowRemoval(base, deltas, keyUpdate.findNewlySplitRows(), scratch);
     RootKeys rootKeys = keyUpdate.computeKeys(removal);
     PartitionStatistics statistics =
         base.getStatistics().merge(deltas.getStatistics().merge(removal.computeStatistics()));
@@ -99,10 +98,10 @@ public final class DeltaApplier {
     if (!layouts.isEmpty()) {
       runs.add(file.writeExtent(output -> writeRun(layouts, rootKeys, output)));
     }
-    Map<Integer, Extent> deletions = new TreeMap<>(base.getVersion().deletions());
+    Map<Integer, List<Extent>> deletions = new TreeMap<>(base.getVersion().deletions());
     deletedRows.forEach(
         (tableId, rows) ->
-            deletions.put(tableId, file.writeFrame(output -> output.writeMemory(rows.memory()))));
+            deletions.put(tableId, base.getDeletionLog(tableId).appendRows(rows, file)));
     Extent statisticsExtent =
         file.writeFrame(
             output ->
@@ -181,10 +180,8 @@ public final class DeltaApplier {
       targets.add(newParents);
     }
     TableSnapshot oldParents = base.getTable(layout.parentTableId());
-    Bitmap deletedParents =
-        deletedRows.getOrDefault(layout.parentTableId(), oldParents.getDeletedRows());
-    targets.add(
-        new KeyJoin.Target(oldParents.replaceDeletedRows(deletedParents), ordinal -> ordinal));
+    Bitmap deletedParents = deletedRows.getOrDefault(layout.parentTableId(), new Bitmap());
+    targets.add(new KeyJoin.Target(oldParents.deleteRows(deletedParents), ordinal -> ordinal));
     return targets;
   }
 

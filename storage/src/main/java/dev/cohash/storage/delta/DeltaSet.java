@@ -5,7 +5,6 @@ import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.storage.bucket.RootKeys;
-import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.FileFormat;
@@ -17,6 +16,7 @@ import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.SharedDictionaries;
 import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.DeletedRows;
 import dev.cohash.storage.table.TableSnapshot;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -160,6 +160,6 @@ public final class DeltaSet {
   public TableSnapshot selectRows(int tableId, SegmentKind... kinds) {
     List<Segment> segments = new ArrayList<>(segmentsByTableId.getOrDefault(tableId, List.of()));
     segments.removeIf(segment -> !List.of(kinds).contains(segment.getKind()));
-    return new TableSnapshot(segments, Bitmap.EMPTY, null);
+    return new TableSnapshot(segments, DeletedRows.NONE, null);
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.bucket.RootKeys.RootKey;
 import dev.cohash.storage.file.Bitmap;
-import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.key.KeyHashReader;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.TableSnapshot;
@@ -28,7 +27,7 @@ final class RootKeyUpdate {
   /**
    * Returns, by table id, the stored root rows whose children change buckets because of a split.
    */
-  Map<Integer, Bitmap> findNewlySplitRows(Scratch scratch) {
+  Map<Integer, Bitmap> findNewlySplitRows() {
     Map<Integer, Bitmap> rowsByTableId = new HashMap<>();
     addedKeys
         .keysByTableId()
@@ -38,7 +37,7 @@ final class RootKeyUpdate {
                   Set.copyOf(Sets.difference(key.splitHashes(), baseKeys.getSplitHashes(tableId)));
               if (!newHashes.isEmpty() && !base.isTableDropped(tableId)) {
                 TableSnapshot table = base.getTable(tableId);
-                Bitmap rows = Bitmap.allocateBitmap(scratch, table.getOrdinalCount());
+                Bitmap rows = new Bitmap();
                 KeyHashReader.scanLiveRows(
                     table,
                     key.columnIndexes(),
@@ -64,7 +63,7 @@ final class RootKeyUpdate {
   }
 
   private static RootKey removeSplitKeys(RootKey key, TableSnapshot table, Bitmap deletedRows) {
-    if (key.splitHashes().isEmpty() || deletedRows.findSetBit(0) < 0) {
+    if (key.splitHashes().isEmpty() || deletedRows.isEmpty()) {
       return key;
     }
     Set<Long> splitHashes = new HashSet<>(key.splitHashes());

@@ -14,6 +14,7 @@ import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.key.KeyJoin;
 import dev.cohash.storage.key.RowIndex;
 import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.RunWriter;
 import dev.cohash.storage.segment.RunWriter.SegmentSource;
 import dev.cohash.storage.segment.SegmentKind;
@@ -70,7 +71,7 @@ public final class RowRemoval {
         if (deltas.selectRows(tableId, SegmentKind.TRUNCATION).getOrdinalCount() > 0) {
           truncateTable(layout, table, base.getStatistics().getTable(tableId));
         } else {
-          addTable(layout, table, deltas, movedRowsByTableId.getOrDefault(tableId, Bitmap.EMPTY));
+          addTable(layout, table, deltas, movedRowsByTableId.getOrDefault(tableId, new Bitmap()));
         }
       }
     }
@@ -79,18 +80,13 @@ public final class RowRemoval {
   /** Returns the rows of a table that the batch deletes, as opposed to replacing or displacing. */
   Bitmap getDeletedRows(int tableId) {
     TableRemoval removal = tables.get(tableId);
-    return removal == null ? Bitmap.EMPTY : removal.deleted;
+    return removal == null ? new Bitmap() : removal.deleted;
   }
 
   /** Returns the rows of {@link #getDeletedRows} as the live rows of a table, if there are any. */
   public Optional<TableSnapshot> selectDeletedRows(int tableId) {
     return Optional.ofNullable(tables.get(tableId))
-        .map(
-            removal -> {
-              Bitmap otherRows = uniteBitmaps(removal.table, removal.deleted);
-              otherRows.flipBits(removal.table.getOrdinalCount());
-              return removal.table.replaceDeletedRows(otherRows);
-            });
+        .map(removal -> removal.table.selectRows(removal.deleted));
   }
 
   /** Returns the negated counts and sums of the deleted and replaced rows. */
@@ -117,7 +113,7 @@ public final class RowRemoval {
             return;
           }
           IntArray ordinals =
-              uniteBitmaps(removal.table, removal.deleted, removal.replaced).listBits(scratch);
+              Bitmap.createUnion(removal.deleted, removal.replaced).listBits(scratch);
           StatisticsCollector collector =
               new StatisticsCollector(
                   scratch.allocateInts(ordinals.getLength()), scratch.allocateBytes(Double.BYTES));
@@ -130,19 +126,14 @@ public final class RowRemoval {
     return new PartitionStatistics(statistics.buildOrThrow());
   }
 
-  /** Returns all deleted rows after the batch, for each table in which they change. */
+  /** Returns, by table id, the ordinals that the batch frees. Omits the tables without any. */
   Map<Integer, Bitmap> computeDeletedRows() {
     Map<Integer, Bitmap> deletedRows = new LinkedHashMap<>();
     tables.forEach(
         (tableId, removal) ->
             deletedRows.put(
-                tableId,
-                uniteBitmaps(
-                    removal.table,
-                    removal.table.getDeletedRows(),
-                    removal.deleted,
-                    removal.replaced,
-                    removal.displaced)));
+                tableId, Bitmap.createUnion(removal.deleted, removal.replaced, removal.displaced)));
+    deletedRows.values().removeIf(Bitmap::isEmpty);
     return deletedRows;
   }
 
@@ -152,7 +143,7 @@ public final class RowRemoval {
   }
 
   boolean hasDisplacedRows() {
-    return tables.values().stream().anyMatch(removal -> removal.displaced.findSetBit(0) >= 0);
+    return tables.values().stream().anyMatch(removal -> !removal.displaced.isEmpty());
   }
 
   /** Writes the displaced rows as the run of a delta that inserts them. */
@@ -167,10 +158,10 @@ public final class RowRemoval {
   }
 
   private void truncateTable(TableLayout layout, TableSnapshot table, TableStatistics statistics) {
-    Bitmap liveRows = uniteBitmaps(table, table.getDeletedRows());
-    liveRows.flipBits(table.getOrdinalCount());
+    Bitmap liveRows =
+        table.getDeletedRows().copyToBitmap().computeComplement(table.getOrdinalCount());
     tables.put(
-        layout.tableId(), new TableRemoval(layout, table, liveRows, Bitmap.EMPTY, Bitmap.EMPTY));
+        layout.tableId(), new TableRemoval(layout, table, liveRows, new Bitmap(), new Bitmap()));
     truncatedTables.put(layout.tableId(), statistics);
   }
 
@@ -181,22 +172,22 @@ public final class RowRemoval {
     TableSnapshot deletedRows = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_ROWS);
     TableRemoval parent = tables.get(layout.parentTableId());
     if (parent == null
-        && movedRows.findSetBit(0) < 0
+        && movedRows.isEmpty()
         && deletedKeys.getOrdinalCount() == 0
         && deletedRows.getOrdinalCount() == 0
         && upsertedRows.getOrdinalCount() == 0) {
       return;
     }
-    Bitmap deleted = uniteBitmaps(table);
-    Bitmap replaced = uniteBitmaps(table);
-    Bitmap displaced = uniteBitmaps(table);
-    markKeys(table, deletedKeys, Bitmap.EMPTY, deleted);
+    Bitmap deleted = new Bitmap();
+    Bitmap replaced = new Bitmap();
+    Bitmap displaced = new Bitmap();
+    markKeys(table, deletedKeys, new Bitmap(), deleted);
     if (deletedRows.getOrdinalCount() > 0) {
       RowIndex.indexRows(deletedRows, scratch)
           .findMatches(table, (_, ordinal) -> deleted.setBit(ordinal));
     }
     if (parent != null) {
-      markChildren(table, parent.deleted, Bitmap.EMPTY, deleted);
+      markChildren(table, parent.deleted, new Bitmap(), deleted);
     }
     markKeys(table, upsertedRows, deleted, replaced);
     for (int row = movedRows.findSetBit(0); row >= 0; row = movedRows.findSetBit(row + 1)) {
@@ -205,10 +196,10 @@ public final class RowRemoval {
       }
     }
     if (parent != null) {
-      Bitmap movedParents = uniteBitmaps(parent.table, parent.replaced, parent.displaced);
-      markChildren(table, movedParents, uniteBitmaps(table, deleted, replaced), displaced);
+      Bitmap movedParents = Bitmap.createUnion(parent.replaced, parent.displaced);
+      markChildren(table, movedParents, Bitmap.createUnion(deleted, replaced), displaced);
     }
-    if (deleted.findSetBit(0) >= 0 || replaced.findSetBit(0) >= 0 || displaced.findSetBit(0) >= 0) {
+    if (!deleted.isEmpty() || !replaced.isEmpty() || !displaced.isEmpty()) {
       tables.put(layout.tableId(), new TableRemoval(layout, table, deleted, replaced, displaced));
     }
   }
@@ -233,44 +224,32 @@ public final class RowRemoval {
       }
     }
     if (hasRepeatedKey) {
-      markKeys(
-          table.replaceDeletedRows(uniteBitmaps(table, table.getDeletedRows(), marked)),
-          source,
-          excluded,
-          marked);
+      markKeys(table.deleteRows(Bitmap.createUnion(marked)), source, excluded, marked);
     }
   }
 
   /** Marks the live rows whose parent is in {@code parents}, unless excluded. */
   private static void markChildren(
       TableSnapshot table, Bitmap parents, Bitmap excluded, Bitmap marked) {
-    if (parents.findSetBit(0) < 0) {
+    if (parents.isEmpty()) {
       return;
     }
     ParentReader reader = new ParentReader();
     int[] children = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
-    for (int start = 0; start < table.getOrdinalCount(); start += BLOCK_ROW_COUNT) {
-      int count =
-          reader.selectChildren(
-              table,
-              parents,
-              start,
-              Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount() - start),
-              children);
+    for (int end = table.getOrdinalCount(), start; end > 0; end = start) {
+      start = table.getBlockGroupStart(end - 1);
+      if (end - start == PackedLongs.GROUP_ROW_COUNT
+          && !reader.mayHaveChildren(table, parents, start, end - start)) {
+        continue;
+      }
+      start = table.getBlockStart(end - 1);
+      int count = reader.selectChildren(table, parents, start, end - start, children);
       for (int index = 0; index < count; index++) {
         if (!excluded.isSet(children[index])) {
           marked.setBit(children[index]);
         }
       }
     }
-  }
-
-  private Bitmap uniteBitmaps(TableSnapshot table, Bitmap... bitmaps) {
-    Bitmap union = Bitmap.allocateBitmap(scratch, table.getOrdinalCount());
-    for (Bitmap bitmap : bitmaps) {
-      union.setBits(bitmap);
-    }
-    return union;
   }
 
   private static TableStatistics negateStatistics(TableStatistics table) {

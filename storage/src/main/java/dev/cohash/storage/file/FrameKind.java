@@ -7,7 +7,7 @@ package dev.cohash.storage.file;
 public enum FrameKind {
   HEADER(0),
   RUN_DIRECTORY(1),
-  /** Statistics, or a bitmap of deleted rows. */
+  /** Statistics, or a deletion set. */
   ATTRIBUTE(2),
   DELTA_INDEX(3),
   MANIFEST(4);

@@ -78,7 +78,7 @@ final class HashSearch {
         && table.getParent().getOrdinalCount() > 0
         && keyColumns.containsAll(layout.parentKey())
         && hasValuesOfParent(table, keyColumns, padding)) {
-      parents = Bitmap.allocateInHeap(table.getParent().getOrdinalCount());
+      parents = new Bitmap();
       findCandidates(
           table.getParent(),
           table.getParent().readLayout().primaryKey(),

@@ -5,6 +5,7 @@ import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.ColumnSources;
@@ -79,6 +80,12 @@ final class KeyScanner {
             : Long.MAX_VALUE;
     // Recent rows are referenced most, and the scan ends when every unique key is found.
     for (int end = table.getOrdinalCount(); end > 0 && comparison.matchCount < maxMatchCount; ) {
+      int groupStart = table.getBlockGroupStart(end - 1);
+      if (end - groupStart == PackedLongs.GROUP_ROW_COUNT
+          && !mayHaveKeys(leadingReader.readBounds(table, groupStart, end - groupStart))) {
+        end = groupStart;
+        continue;
+      }
       int start = table.getBlockStart(end - 1);
       comparison.candidateCount =
           selectCandidates(table, leadingReader, start, end - start, comparison.candidates);
@@ -143,24 +150,24 @@ final class KeyScanner {
 
   private int selectCandidates(
       TableSnapshot table, ColumnReader reader, int start, int count, int[] ordinals) {
-    ValueBounds bounds = reader.readBounds(table, start, count);
-    long low = Math.max(min, bounds.min());
-    long high = Math.min(max, bounds.max());
-    if (low > high || buckets.nextSetBit(getBucket(low)) > getBucket(high)) {
+    if (!mayHaveKeys(reader.readBounds(table, start, count))) {
       return 0;
     }
     long[] values = ((LongVector) reader.readRange(table, start, count)).values();
     int candidateCount = 0;
     for (int index = 0; index < count; index++) {
       long value = values[index];
-      if (value >= min
-          && value <= max
-          && buckets.get(getBucket(value))
-          && !table.isDeleted(start + index)) {
+      if (value >= min && value <= max && buckets.get(getBucket(value))) {
         ordinals[candidateCount++] = start + index;
       }
     }
-    return candidateCount;
+    return table.retainLiveRows(ordinals, candidateCount);
+  }
+
+  private boolean mayHaveKeys(ValueBounds bounds) {
+    long low = Math.max(min, bounds.min());
+    long high = Math.min(max, bounds.max());
+    return low <= high && buckets.nextSetBit(getBucket(low)) <= getBucket(high);
   }
 
   private int getBucket(long value) {

@@ -1,6 +1,7 @@
 package dev.cohash.storage.partition;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -14,6 +15,8 @@ import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.SharedDictionaries;
 import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.DeletedRows;
+import dev.cohash.storage.table.DeletionSet;
 import dev.cohash.storage.table.TableSnapshot;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -40,12 +43,13 @@ public final class PartitionSnapshot {
   private final PartitionVersion version;
   private final SnapshotContext context;
   private final List<Run> runs = new ArrayList<>();
+  private final Map<Extent, DeletionSet> deletionSets = new HashMap<>();
   private final Map<Integer, TableSnapshot> tables = new HashMap<>();
   private volatile @Nullable PartitionStatistics statistics;
   private volatile @Nullable CorruptDataException corruption;
   private volatile @Nullable RootKeys completeRootKeys;
 
-  /** Opens {@code version}, reusing the runs that {@code related} has already opened. */
+  /** Opens {@code version}, reusing the extents that {@code related} has already opened. */
   public PartitionSnapshot(
       PartitionVersion version, SnapshotContext context, @Nullable PartitionSnapshot related) {
     this.version = version;
@@ -68,7 +72,11 @@ public final class PartitionSnapshot {
             .add(segment);
       }
     }
-    segmentsByTableId.keySet().forEach(tableId -> openTable(tableId, segmentsByTableId));
+    for (Extent extent : Iterables.concat(version.deletions().values())) {
+      DeletionSet set = related == null ? null : related.deletionSets.get(extent);
+      deletionSets.put(extent, set == null ? openDeletionSet(extent) : set);
+    }
+    segmentsByTableId.keySet().forEach(tableId -> openTable(tableId, segmentsByTableId, related));
   }
 
   /** Returns a partition without rows, whose content id is 0. */
@@ -229,8 +237,7 @@ public final class PartitionSnapshot {
   /** Returns whether compaction removed rows of a table that the exporting store had dropped. */
   public boolean lacksRows(int tableId) {
     TableSnapshot table = tables.getOrDefault(tableId, TableSnapshot.EMPTY);
-    int deletedCount =
-        table.hasDeletedRows() ? table.getDeletedRows().countBits(0, table.getOrdinalCount()) : 0;
+    int deletedCount = table.getDeletedRows().countRows(0, table.getOrdinalCount());
     return table.getOrdinalCount() - deletedCount != getStatistics().getTable(tableId).rowCount();
   }
 
@@ -247,6 +254,11 @@ public final class PartitionSnapshot {
         .map(TableSnapshot::readLayout)
         .sorted(Comparator.comparingInt(TableLayout::depth))
         .toList();
+  }
+
+  public DeletionLog getDeletionLog(int tableId) {
+    List<Extent> extents = version.deletions().getOrDefault(tableId, List.of());
+    return new DeletionLog(extents, extents.stream().map(deletionSets::get).toList());
   }
 
   public BucketPolicy getBucketPolicy() {
@@ -318,24 +330,32 @@ public final class PartitionSnapshot {
         context.corruptionListener().handleCorruption(partitionIndex, extent, exception);
   }
 
-  private Bitmap openBitmap(Extent extent) {
+  private DeletionSet openDeletionSet(Extent extent) {
     PageChecksums pages =
         new PageChecksums(
             extent.getMemory(),
             0,
             extent,
             createListener(version.partitionIndex(), extent, context));
-    return new Bitmap(readFrame(extent), pages);
+    DeletionSet set = new DeletionSet(readFrame(extent), pages);
+    // The set has read the frame after its verification.
+    readFrame(extent);
+    return set;
   }
 
+  /** An unchanged table keeps its instance, by which readers cache what they derive from it. */
   private @Nullable TableSnapshot openTable(
-      int tableId, Map<Integer, List<Segment>> segmentsByTableId) {
+      int tableId,
+      Map<Integer, List<Segment>> segmentsByTableId,
+      @Nullable PartitionSnapshot related) {
     List<Segment> segments = segmentsByTableId.get(tableId);
     if (segments != null && !tables.containsKey(tableId)) {
-      Extent deletions = version.deletions().get(tableId);
-      Bitmap deletedRows = deletions == null ? Bitmap.EMPTY : openBitmap(deletions);
-      TableSnapshot parent = openTable(segments.getFirst().getParentTableId(), segmentsByTableId);
-      tables.put(tableId, new TableSnapshot(segments, deletedRows, parent));
+      DeletedRows deletedRows = new DeletedRows(getDeletionLog(tableId).sets(), new Bitmap());
+      TableSnapshot parent =
+          openTable(segments.getFirst().getParentTableId(), segmentsByTableId, related);
+      TableSnapshot table = new TableSnapshot(segments, deletedRows, parent);
+      TableSnapshot known = related == null ? null : related.tables.get(tableId);
+      tables.put(tableId, known != null && known.hasSameSources(table) ? known : table);
     }
     return tables.get(tableId);
   }

@@ -3,6 +3,7 @@ package dev.cohash.storage.partition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.DataFile;
@@ -27,24 +28,28 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param runs in ordinal order; a row's parent is in the same run or an earlier one
- * @param deletions by table id, a frame that holds the bitmap of deleted ordinals
+ * @param deletions by table id, the frames of its {@link DeletionLog}. A table has at most one
+ *     before format version 6.
  * @param statistics a frame; null only for the empty partition, which is never stored
  */
 public record PartitionVersion(
     int partitionIndex,
     ReplicaState state,
     List<Extent> runs,
-    Map<Integer, Extent> deletions,
+    Map<Integer, List<Extent>> deletions,
     @Nullable Extent statistics,
     RootKeys rootKeys) {
   public PartitionVersion {
     runs = List.copyOf(runs);
-    deletions = ImmutableMap.copyOf(deletions);
+    deletions =
+        ImmutableMap.copyOf(
+            Maps.transformValues(
+                Maps.filterValues(deletions, sets -> !sets.isEmpty()), List::copyOf));
   }
 
   public List<Extent> listExtents() {
     List<Extent> extents = new ArrayList<>(runs);
-    extents.addAll(deletions.values());
+    deletions.values().forEach(extents::addAll);
     if (statistics != null) {
       extents.add(statistics);
     }
@@ -52,8 +57,8 @@ public record PartitionVersion(
   }
 
   public PartitionVersion replaceExtents(UnaryOperator<Extent> replacement) {
-    Map<Integer, Extent> newDeletions = new TreeMap<>(deletions);
-    newDeletions.replaceAll((_, extent) -> replacement.apply(extent));
+    Map<Integer, List<Extent>> newDeletions = new TreeMap<>(deletions);
+    newDeletions.replaceAll((_, sets) -> sets.stream().map(replacement).toList());
     return new PartitionVersion(
         partitionIndex,
         state,
@@ -67,8 +72,9 @@ public record PartitionVersion(
     output.writeInt(partitionIndex).writeLong(state.contentId()).writeLong(state.loadVersion());
     output.writeInt(runs.size());
     runs.forEach(run -> writeExtent(output, run));
-    output.writeInt(deletions.size());
-    deletions.forEach((tableId, extent) -> writeExtent(output.writeInt(tableId), extent));
+    output.writeInt(deletions.values().stream().mapToInt(List::size).sum());
+    deletions.forEach(
+        (tableId, sets) -> sets.forEach(set -> writeExtent(output.writeInt(tableId), set)));
     writeExtent(output, requireNonNull(statistics));
     rootKeys.writeKeys(output);
   }
@@ -81,9 +87,11 @@ public record PartitionVersion(
     for (int runCount = input.getInt(); runCount > 0; runCount--) {
       runs.add(readExtent(input, files));
     }
-    Map<Integer, Extent> deletions = new TreeMap<>();
+    Map<Integer, List<Extent>> deletions = new TreeMap<>();
     for (int deletionCount = input.getInt(); deletionCount > 0; deletionCount--) {
-      deletions.put(input.getInt(), readExtent(input, files));
+      deletions
+          .computeIfAbsent(input.getInt(), _ -> new ArrayList<>())
+          .add(readExtent(input, files));
     }
     return new PartitionVersion(
         partitionIndex,

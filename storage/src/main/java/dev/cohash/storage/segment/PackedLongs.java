@@ -8,10 +8,16 @@ import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.kernel.BitUnpacker;
 import dev.cohash.storage.kernel.PackedValues;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a verified sequence that {@link PackedLongsWriter} wrote. */
 public final class PackedLongs {
   public static final int BLOCK_ROW_COUNT = 1024;
+
+  /**
+   * The bounds of aligned groups of this many rows are cached, so that a search skips them at once.
+   */
+  public static final int GROUP_ROW_COUNT = 32 * BLOCK_ROW_COUNT;
 
   static final int NULLS_FLAG = 1 << 8;
   static final int CODING_SHIFT = 9;
@@ -34,12 +40,18 @@ public final class PackedLongs {
   private final long headersOffset;
   private final boolean hasNulls;
 
+  /** Each is computed on first use. */
+  private final @Nullable GroupBounds[] groupBounds;
+
+  private record GroupBounds(long min, long max, boolean hasNulls) {}
+
   /** The headers of the {@code count} values end at {@code endOffset} of {@code run}. */
   PackedLongs(MemorySegment run, PageChecksums pages, long endOffset, int count, boolean hasNulls) {
     this.run = run;
     this.pages = pages;
     this.headersOffset = endOffset - (long) Math.ceilDiv(count, BLOCK_ROW_COUNT) * HEADER_SIZE;
     this.hasNulls = hasNulls;
+    this.groupBounds = new GroupBounds[count / GROUP_ROW_COUNT];
   }
 
   long getHeadersOffset() {
@@ -259,6 +271,32 @@ public final class PackedLongs {
 
   /** Widens {@code bounds} by every block that overlaps {@code [start, start + count)}. */
   public void addBounds(int start, int count, BoundsBuilder bounds) {
+    for (int index = start, length; index < start + count; index += length) {
+      length = Math.min(GROUP_ROW_COUNT - index % GROUP_ROW_COUNT, start + count - index);
+      if (length < GROUP_ROW_COUNT) {
+        readBounds(index, length, bounds);
+        continue;
+      }
+      GroupBounds group = getGroupBounds(index / GROUP_ROW_COUNT);
+      bounds.addRange(group.min, group.max);
+      if (group.hasNulls) {
+        bounds.addNull();
+      }
+    }
+  }
+
+  private GroupBounds getGroupBounds(int groupIndex) {
+    GroupBounds group = groupBounds[groupIndex];
+    if (group == null) {
+      BoundsBuilder bounds = new BoundsBuilder();
+      readBounds(groupIndex * GROUP_ROW_COUNT, GROUP_ROW_COUNT, bounds);
+      group = new GroupBounds(bounds.getMin(), bounds.getMax(), bounds.hasNulls());
+      groupBounds[groupIndex] = group;
+    }
+    return group;
+  }
+
+  private void readBounds(int start, int count, BoundsBuilder bounds) {
     long lastHeader = locateHeader(start + count - 1);
     long firstHeader = locateHeader(start);
     pages.verifyRange(firstHeader, lastHeader + HEADER_SIZE);

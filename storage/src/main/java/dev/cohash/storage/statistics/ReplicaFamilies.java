@@ -149,17 +149,18 @@ public final class ReplicaFamilies {
               index -> ColumnSources.scanColumn(table, index, layout.types().get(index)));
     }
     int liveCount =
-        (int)
-            IntStream.range(0, table.getOrdinalCount())
-                .filter(ordinal -> !table.isDeleted(ordinal))
-                .count();
+        table.getOrdinalCount() - table.getDeletedRows().countRows(0, table.getOrdinalCount());
     IntArray liveOrdinals = scratch.allocateInts(liveCount);
     IntArray liveFamilies = scratch.allocateInts(liveCount);
-    for (int ordinal = 0, liveIndex = 0; liveIndex < liveCount; ordinal++) {
-      if (!table.isDeleted(ordinal)) {
-        liveOrdinals.setValue(liveIndex, ordinal);
-        liveFamilies.setValue(liveIndex++, families.rowFamilies.getValue(ordinal));
-      }
+    int[] block = new int[BLOCK_ROW_COUNT];
+    for (int start = 0, offset = 0; offset < liveCount; start += BLOCK_ROW_COUNT) {
+      int count =
+          table.selectLiveRows(
+              start, Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount() - start), block);
+      liveOrdinals.copyFrom(block, offset, count);
+      families.rowFamilies.gatherValues(block, count);
+      liveFamilies.copyFrom(block, offset, count);
+      offset += count;
     }
     return new StatisticsCollector(liveFamilies, familySums)
         .collectStatistics(

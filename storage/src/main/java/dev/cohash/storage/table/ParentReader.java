@@ -47,23 +47,24 @@ public final class ParentReader {
    */
   public int selectChildren(
       TableSnapshot table, Bitmap parents, int start, int count, int[] ordinals) {
-    ValueBounds bounds = readBounds(table, start, count);
-    // Searching the bitmap pays only while it reads fewer words than the range has rows.
-    if (bounds.min() > bounds.max()
-        || (bounds.max() - bounds.min() < (long) count * Long.SIZE
-            && parents.findSetBit((int) bounds.min(), (int) bounds.max() + 1) < 0)) {
+    if (!mayHaveChildren(table, parents, start, count)) {
       return 0;
     }
     int[] parentOrdinals = readRange(table, start, count);
     int childCount = 0;
     for (int index = 0; index < count; index++) {
-      if (parentOrdinals[index] >= 0
-          && parents.isSet(parentOrdinals[index])
-          && !table.isDeleted(start + index)) {
+      if (parentOrdinals[index] >= 0 && parents.isSet(parentOrdinals[index])) {
         ordinals[childCount++] = start + index;
       }
     }
-    return childCount;
+    return table.retainLiveRows(ordinals, childCount);
+  }
+
+  /** Returns false if the bounds of a range exclude all of {@code parents}. */
+  public boolean mayHaveChildren(TableSnapshot table, Bitmap parents, int start, int count) {
+    ValueBounds bounds = readBounds(table, start, count);
+    return bounds.min() <= bounds.max()
+        && parents.findSetBit((int) bounds.min(), (int) bounds.max() + 1) >= 0;
   }
 
   private int[] finishResult(int count) {

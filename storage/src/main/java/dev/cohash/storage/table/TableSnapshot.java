@@ -6,8 +6,10 @@ import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.TableLayout;
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +21,19 @@ public final class TableSnapshot {
   /** Bounds are kept per block of this many rows, counted from the start of each segment. */
   public static final int BLOCK_ROW_COUNT = PackedLongs.BLOCK_ROW_COUNT;
 
-  public static final TableSnapshot EMPTY = new TableSnapshot(List.of(), Bitmap.EMPTY, null);
+  public static final TableSnapshot EMPTY = new TableSnapshot(List.of(), DeletedRows.NONE, null);
 
   private final Segment[] segments;
   private final int[] segmentStarts;
-  private final Bitmap deletedRows;
+  private final DeletedRows deletedRows;
   private final @Nullable TableSnapshot parent;
   private final @Nullable Segment omittingSegment;
   private final boolean omitsKeyPartly;
   private final Map<ColumnDecoder.Key, WeakReference<ColumnDecoder>> decodedColumns =
       new ConcurrentHashMap<>();
 
-  public TableSnapshot(List<Segment> segments, Bitmap deletedRows, @Nullable TableSnapshot parent) {
+  public TableSnapshot(
+      List<Segment> segments, DeletedRows deletedRows, @Nullable TableSnapshot parent) {
     this.segments = segments.toArray(new Segment[0]);
     this.segmentStarts = new int[segments.size() + 1];
     for (int index = 0; index < segments.size(); index++) {
@@ -42,6 +45,13 @@ public final class TableSnapshot {
     List<Segment> omittingSegments = segments.stream().filter(Segment::omitsParentKey).toList();
     omittingSegment = omittingSegments.isEmpty() ? null : omittingSegments.getFirst();
     omitsKeyPartly = omittingSegment != null && omittingSegments.size() < segments.size();
+  }
+
+  /** Returns whether two stored tables read the same instances of segments, sets and parent. */
+  public boolean hasSameSources(TableSnapshot other) {
+    return Arrays.equals(segments, other.segments)
+        && deletedRows.storedSets().equals(other.deletedRows.storedSets())
+        && Objects.equals(parent, other.parent);
   }
 
   /** Returns the size of the ordinal space, which includes deleted rows. */
@@ -82,17 +92,34 @@ public final class TableSnapshot {
   }
 
   public boolean hasDeletedRows() {
-    return deletedRows.memory().byteSize() > 0;
+    return !deletedRows.isEmpty();
   }
 
   /** Returns whether a scan must skip a row. The parent of a live row is never deleted. */
   public boolean isDeleted(int ordinal) {
-    return deletedRows.isSet(ordinal);
+    return hasDeletedRows() && readDeletionMask(ordinal, 1, new long[1]) > 0;
+  }
+
+  /**
+   * Sets bit {@code i % 64} of {@code words[i / 64]} to whether row {@code start + i} is deleted,
+   * for {@code count} rows, and clears the rest of the last word. Returns the number of deleted
+   * rows.
+   */
+  public int readDeletionMask(int start, int count, long[] words) {
+    return deletedRows.readMask(start, count, words);
   }
 
   /** Flags the live rows of {@code [start, start + count)} from index 0; returns their count. */
   public int flagLiveRows(int start, int count, boolean[] flags) {
-    return deletedRows.flagClearBits(start, count, flags);
+    long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
+    int liveCount = count - readDeletionMask(start, count, words);
+    Arrays.fill(flags, 0, count, liveCount > 0);
+    for (int index = 0; liveCount > 0 && liveCount < count && index < words.length; index++) {
+      for (long word = words[index]; word != 0; word &= word - 1) {
+        flags[index * Long.SIZE + Long.numberOfTrailingZeros(word)] = false;
+      }
+    }
+    return liveCount;
   }
 
   /**
@@ -100,14 +127,41 @@ public final class TableSnapshot {
    * count.
    */
   public int selectLiveRows(int start, int count, int[] ordinals) {
-    int liveCount = 0;
-    for (int ordinal = start; ordinal < start + count; ordinal++) {
-      int deletedOrdinal = deletedRows.findSetBit(ordinal, start + count);
-      for (int end = deletedOrdinal < 0 ? start + count : deletedOrdinal;
-          ordinal < end;
-          ordinal++) {
-        ordinals[liveCount++] = ordinal;
+    long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
+    int deletedCount = readDeletionMask(start, count, words);
+    if (deletedCount == 0) {
+      for (int index = 0; index < count; index++) {
+        ordinals[index] = start + index;
       }
+    }
+    for (int index = 0, liveCount = 0;
+        deletedCount > 0 && liveCount < count - deletedCount;
+        index++) {
+      ordinals[liveCount] = start + index;
+      liveCount += (int) (~words[index >>> 6] >>> index & 1);
+    }
+    return count - deletedCount;
+  }
+
+  /**
+   * Removes the deleted rows from {@code count} ascending {@code ordinals}; returns how many
+   * remain.
+   */
+  public int retainLiveRows(int[] ordinals, int count) {
+    if (count == 0 || !hasDeletedRows()) {
+      return count;
+    }
+    int start = ordinals[0];
+    int span = ordinals[count - 1] - start + 1;
+    long[] words = new long[Math.ceilDiv(span, Long.SIZE)];
+    if (readDeletionMask(start, span, words) == 0) {
+      return count;
+    }
+    int liveCount = 0;
+    for (int index = 0; index < count; index++) {
+      int offset = ordinals[index] - start;
+      ordinals[liveCount] = ordinals[index];
+      liveCount += (int) (~words[offset >>> 6] >>> offset & 1);
     }
     return liveCount;
   }
@@ -160,6 +214,11 @@ public final class TableSnapshot {
         : new OrdinalRange(start, end);
   }
 
+  /** Returns the first ordinal of the group of blocks that holds {@code ordinal}. */
+  public int getBlockGroupStart(int ordinal) {
+    return ordinal - (ordinal - segmentStarts[findSegment(ordinal)]) % PackedLongs.GROUP_ROW_COUNT;
+  }
+
   /** Returns the first ordinal of the block that holds {@code ordinal}. */
   public int getBlockStart(int ordinal) {
     return ordinal - (ordinal - segmentStarts[findSegment(ordinal)]) % BLOCK_ROW_COUNT;
@@ -176,12 +235,21 @@ public final class TableSnapshot {
     decodedColumns.put(key, new WeakReference<>(column));
   }
 
-  public Bitmap getDeletedRows() {
+  public DeletedRows getDeletedRows() {
     return deletedRows;
   }
 
-  public TableSnapshot replaceDeletedRows(Bitmap newDeletedRows) {
-    return new TableSnapshot(List.of(segments), newDeletedRows, parent);
+  /** Returns this table without {@code liveRows}, which must not change afterward. */
+  public TableSnapshot deleteRows(Bitmap liveRows) {
+    return new TableSnapshot(List.of(segments), deletedRows.addRows(liveRows), parent);
+  }
+
+  /** Returns this table with only {@code rows} live. */
+  public TableSnapshot selectRows(Bitmap rows) {
+    return new TableSnapshot(
+        List.of(segments),
+        DeletedRows.NONE.addRows(rows.computeComplement(getOrdinalCount())),
+        parent);
   }
 
   public TableSnapshot getParent() {

@@ -1,0 +1,147 @@
+package dev.cohash.storage;
+
+import static dev.cohash.storage.RetailRows.CUSTOMERS;
+import static dev.cohash.storage.RetailRows.LINES;
+import static dev.cohash.storage.RetailRows.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.partition.BucketPolicy;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Changes partitions that are large enough for the cost of a change to depend on their layout. */
+class CorrectionTest {
+  private static final int RUN_ORDER_COUNT = 10_000;
+  private static final int RUN_COUNT = 4;
+
+  @TempDir Path directory;
+
+  private final TestDisk disk = new TestDisk();
+  private final TestLoader loader = new TestLoader();
+  private final RetailModel model = new RetailModel(1, RUN_COUNT * RUN_ORDER_COUNT);
+  private BucketPolicy policy = new BucketPolicy(1, RUN_ORDER_COUNT);
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("seedCount", 4));
+  }
+
+  @Test
+  void aCorrectionWritesOnlyItsOwnRows() {
+    Random random = new Random(1);
+    try (ReplicaStore store = loadRuns()) {
+      loadDelta(store, model.deleteRows(ORDERS, _ -> random.nextInt(50) == 0));
+      int maxSetCount = 0;
+      for (int batchIndex = 0; batchIndex < 150; batchIndex++) {
+        Delta delta = model.deleteRows(ORDERS, _ -> random.nextInt(10_000) == 0);
+        // A bitmap of the lines alone has 20 kB.
+        assertThat(measureWrittenBytes(store, delta)).isLessThan(10_000);
+        store.compactReplicas();
+        maxSetCount = Math.max(maxSetCount, getSnapshot(store).getDeletionLog(LINES).sets().size());
+      }
+      assertThat(maxSetCount).isEqualTo(2);
+      RetailModel.assertDigest(getSnapshot(store), model.computeDigest());
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void matchesModel(long seed) {
+    Random random = new Random(seed * 7919);
+    policy = new BucketPolicy(seed % 4 == 3 ? Long.MAX_VALUE : 1, RUN_ORDER_COUNT);
+    ReplicaStore store = loadRuns();
+    for (int step = 0; step < 20; step++) {
+      long previousContentId = loader.getContentId(0);
+      List<Long> previousDigest = model.computeDigest();
+      loadDelta(store, changeRows(random));
+      ReplicaStore current = store;
+      switch (random.nextInt(10)) {
+        case 0 -> {
+          store.close();
+          store = new ReplicaStore(directory, disk, policy);
+        }
+        case 1 -> RandomHistoryTest.copyPartition(store, store, 1 << 16);
+        case 2 -> store.purgeReplicas(0, Map.of());
+        case 3, 4, 5 -> {
+          disk.setSyncListener(
+              _ -> {
+                disk.setSyncListener(_ -> {});
+                loadDelta(current, changeRows(random));
+                loadDelta(current, changeRows(random));
+              });
+          store.compactReplicas();
+          disk.setSyncListener(_ -> {});
+        }
+        case 6 -> {
+          store.compactReplicas();
+          RetailModel.assertDigest(
+              store.findSnapshot(0, previousContentId).orElseThrow(), previousDigest);
+        }
+        default -> {}
+      }
+      RetailModel.assertDigest(getSnapshot(store), model.computeDigest());
+    }
+    store.close();
+  }
+
+  private Delta changeRows(Random random) {
+    int stride = 10 << random.nextInt(10);
+    Predicate<List<Object>> sample = _ -> random.nextInt(stride) == 0;
+    int firstDay = random.nextInt(RetailRows.DAY_COUNT);
+    return switch (random.nextInt(8)) {
+      case 0 -> model.insertOrders(1 + random.nextInt(3000));
+      case 1 -> model.deleteRows(ORDERS, sample);
+      case 2 -> model.deleteRows(LINES, sample);
+      case 3 -> deleteDays(firstDay, firstDay + 100);
+      case 4 -> model.updateRows(CUSTOMERS, sample, row -> row.set(1, "segment " + firstDay));
+      case 5 -> model.updateRows(ORDERS, sample, row -> row.set(3, "channel " + firstDay));
+      case 6 -> model.updateRows(ORDERS, sample, row -> row.set(2, LocalDate.ofEpochDay(firstDay)));
+      default -> model.updateRows(LINES, sample, row -> row.set(6, firstDay / 4.0));
+    };
+  }
+
+  private Delta deleteDays(int start, int end) {
+    return model.deleteRows(
+        ORDERS,
+        row ->
+            row.get(2) instanceof LocalDate date
+                && date.toEpochDay() >= start
+                && date.toEpochDay() < end);
+  }
+
+  private ReplicaStore loadRuns() {
+    ReplicaStore store = new ReplicaStore(directory, disk, policy);
+    for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
+      loadDelta(store, model.insertOrders(RUN_ORDER_COUNT));
+    }
+    return store;
+  }
+
+  /** Returns the size of the extents that {@code delta} adds. */
+  private long measureWrittenBytes(ReplicaStore store, Delta delta) {
+    List<Extent> oldExtents = getSnapshot(store).getVersion().listExtents();
+    loadDelta(store, delta);
+    List<Extent> extents = getSnapshot(store).getVersion().listExtents();
+    extents.removeAll(oldExtents);
+    return extents.stream().mapToLong(Extent::length).sum();
+  }
+
+  private void loadDelta(ReplicaStore store, Delta delta) {
+    loader.loadBatch(store, Map.of(0, List.of(delta)));
+  }
+
+  private PartitionSnapshot getSnapshot(ReplicaStore store) {
+    return loader.getSnapshot(store, 0);
+  }
+}
