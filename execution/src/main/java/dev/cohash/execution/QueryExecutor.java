@@ -15,6 +15,9 @@ import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.QueryBudget;
+import dev.cohash.common.query.QueryFutures;
+import dev.cohash.common.query.QueryThreads;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.query.ResultLostException;
 import dev.cohash.common.query.ResultSpooler;
@@ -47,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -289,7 +293,7 @@ public final class QueryExecutor {
       List<RoundResult> rounds = sampling.getRounds();
       List<RoundResult> sampled = rounds.stream().filter(RoundResult::isGroupSample).toList();
       if (sampled.isEmpty() || sampled.stream().anyMatch(round -> round.rowCount() > 0)) {
-        return createAnswer(stage, rounds, prefersHardBounds && !sampled.isEmpty());
+        return createAnswerInTime(stage, rounds, prefersHardBounds && !sampled.isEmpty());
       }
     } catch (ResultLostException _) {
       // computeAnswer reads the replacement.
@@ -297,6 +301,30 @@ public final class QueryExecutor {
       return answerWithoutBounds(error, sampling.getRounds());
     }
     return computeAnswer();
+  }
+
+  /**
+   * The final stage of a ranking or a percentile reads all groups, which has no partial result. If
+   * that outlasts the deadline although the partitions have responded, only the label is returned.
+   */
+  private Answer createAnswerInTime(
+      StageEstimator stage, List<RoundResult> rounds, boolean hasHardBounds) {
+    AnswerLabel label = createLabel(rounds);
+    if (label.isExact()
+        || rounds.stream()
+            .noneMatch(
+                round ->
+                    round.sample().isComplete() && (round.isGroupSample() || isLarge(round)))) {
+      return createAnswer(stage, rounds, hasHardBounds);
+    }
+    List<RoundStatistics> statistics = rounds.stream().map(RoundResult::toStatistics).toList();
+    return QueryFutures.awaitResult(
+        QueryThreads.forkTask(() -> createAnswer(stage, rounds, hasHardBounds))
+            .completeOnTimeout(
+                createBuilder().createEmptyAnswer(label, statistics),
+                QueryBudget.fromDeadline(environment.deadlineNanos()).getExtendedEndNanos()
+                    - System.nanoTime(),
+                TimeUnit.NANOSECONDS));
   }
 
   /** Returns whether the query has a percentile, which {@link #computeFallback} cannot estimate. */

@@ -27,6 +27,11 @@ public record RankLimit(WindowCall.Function function, long maxRank) {
   private static final Set<ScalarFunction> UPPER_BOUNDS =
       Set.of(ScalarFunction.EQUAL, ScalarFunction.LESS, ScalarFunction.LESS_OR_EQUAL);
 
+  public static boolean hasRankingCall(PlanNode.Window window) {
+    return !window.orderBy().isEmpty()
+        && window.calls().stream().map(WindowCall::function).anyMatch(RANKING_FUNCTIONS::contains);
+  }
+
   /** Returns the limit that one of {@code conjuncts} puts on a window that only ranks, if any. */
   public static @Nullable RankLimit findLimit(PlanNode.Window window, List<Expression> conjuncts) {
     if (window.calls().size() != 1

@@ -22,8 +22,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds a Filter or a Limit of {@link HeldGroups}. Their owners apply it to the point estimates,
- * and only the groups that pass, with the runners-up and the random sample, are bounded one by one.
+ * Bounds a Filter, a Sort or a Limit of {@link HeldGroups}. Their owners apply it to the point
+ * estimates, and only the groups that pass, with the runners-up and the random sample, are bounded
+ * one by one.
  */
 final class HeldSelectionBounder {
   /** The groups after the last one of a limit that are tested for overtaking it. */
@@ -83,6 +84,10 @@ final class HeldSelectionBounder {
                       0,
                       LongMath.saturatedAdd(
                           LongMath.saturatedAdd(offset, count), RUNNER_UP_COUNT)));
+    }
+    if (selection instanceof PlanNode.Sort && groups.listsSortedPrefix()) {
+      return readEstimates(selection)
+          .map(rows -> new PlanNode.Limit(rows, 0, RUNNER_UP_COUNT + groups.sample().rowCount()));
     }
     if (selection instanceof PlanNode.Filter(PlanNode.Window window, Expression predicate)) {
       RankLimit limit = RankLimit.findLimit(window, Expressions.splitConjuncts(predicate));

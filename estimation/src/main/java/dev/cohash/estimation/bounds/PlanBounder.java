@@ -66,6 +66,7 @@ public final class PlanBounder {
   private Optional<BoundedPlan> boundHeldGroups(PlanNode node) {
     if (!(node instanceof PlanNode.Aggregate
         || node instanceof PlanNode.Limit
+        || node instanceof PlanNode.Sort
         || node instanceof PlanNode.Filter)) {
       return Optional.empty();
     }

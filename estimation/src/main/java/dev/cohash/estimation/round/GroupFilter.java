@@ -75,7 +75,9 @@ public record GroupFilter(int groupDivisor, List<AggregateCall> distinctCounts, 
     double groupCount = Math.min(rowCount, countCombinations(listHashedKeys(aggregate), source));
     int divisor = roundDivisor(groupCount / targetCount);
     if (divisor < MIN_GROUP_DIVISOR
-        || Double.isFinite(scope.getMaxGroupCount(aggregate.input(), aggregate.keys()))) {
+        || Double.isFinite(scope.getMaxGroupCount(aggregate.input(), aggregate.keys()))
+        || GroupRanking.classifyRanking(scope.query(), aggregate, listHashedKeys(aggregate))
+            != GroupRanking.NONE) {
       return listValueFilters(aggregate, source, rowCount, targetCount);
     }
     return IntStream.of(divisor, divisor / RETRY_FACTOR)

@@ -391,13 +391,8 @@ public final class GroupGather implements GatherTask {
     if (result.heldRows() == null
         || !decomposition.hasValueSets()
         || Collections.max(fragment.rangeKeyIndexes()) < aggregate.keys().size()) {
-      List<Variable> rangeKeys =
-          fragment.rangeKeyIndexes().stream()
-              .filter(index -> index < aggregate.keys().size())
-              .map(aggregate.keys()::get)
-              .toList();
       return interpretResult(result, rows, _ -> Optional.empty())
-          .addUnsampledRows(rangeKeys, sample.groupDivisor());
+          .addUnsampledRows(listRangeKeys(), sample.groupDivisor());
     }
     // These distinct counts are not extrapolated to the missing partitions.
     RowType scannedRows =
@@ -418,6 +413,20 @@ public final class GroupGather implements GatherTask {
             SampledValueSets.deriveType(
                     deriveGroupType(scannedRows, GroupSupport.UNKNOWN, context), decomposition)
                 .replaceRows(RowType.BOUNDED));
+  }
+
+  private List<Variable> listRangeKeys() {
+    return fragment.rangeKeyIndexes().stream()
+        .filter(index -> index < aggregate.keys().size())
+        .map(aggregate.keys()::get)
+        .toList();
+  }
+
+  /** Returns how the query ranks the groups that {@link #sampleResults} would sample. */
+  public GroupRanking classifyRanking() {
+    return aggregate.keys().isEmpty()
+        ? GroupRanking.NONE
+        : GroupRanking.classifyRanking(scope.query(), aggregate, listRangeKeys());
   }
 
   private RelationType deriveGroupType(

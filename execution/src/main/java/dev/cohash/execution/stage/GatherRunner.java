@@ -30,6 +30,7 @@ import dev.cohash.estimation.round.BroadcastResult;
 import dev.cohash.estimation.round.GatherTask;
 import dev.cohash.estimation.round.GroupFilter;
 import dev.cohash.estimation.round.GroupGather;
+import dev.cohash.estimation.round.GroupRanking;
 import dev.cohash.estimation.round.NodePlan;
 import dev.cohash.estimation.round.QueryScope;
 import dev.cohash.estimation.round.RowSample;
@@ -176,7 +177,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
     }
     Source relation =
         task instanceof GroupGather groups && rows instanceof PlanNode.Gather held
-            ? new HeldGroupSource(
+            ? HeldGroupSource.createForDeadline(
                 groups,
                 result,
                 held,
@@ -213,7 +214,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
 
   /**
    * Returns empty if the coordinator has the rows of all groups, and they are few; or if they are
-   * held and have a percentile, which their sample cannot estimate.
+   * held and have a percentile, which their sample cannot estimate; or if a ranking needs them all.
    */
   private Optional<Output> sampleGroups(
       GatherExchange exchange,
@@ -241,6 +242,21 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
     if (divisor == 1 && result.heldRows() == null) {
       return Optional.empty();
     }
+    GroupRanking ranking = sample.groupDivisor() == 1 ? GroupRanking.NONE : task.classifyRanking();
+    Source relation;
+    if (ranking == GroupRanking.NONE) {
+      relation = task.interpretSample(result, sample);
+    } else if (ranking == GroupRanking.DIRECT
+        // The last wave is already selecting the candidates on the range owners.
+        && (filtersGroups || result.heldRows() == null)
+        && sample.rows().rowCount() > 0
+        && task.findPointEstimates(result).isPresent()) {
+      relation =
+          HeldGroupSource.createForRanking(
+              task, result, executor.readResult(fragment, result), sample, scope.variables());
+    } else {
+      return Optional.empty();
+    }
     roundListener.accept(
         new RoundResult(
             exchange.producer().countRounds(),
@@ -248,10 +264,11 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
             result,
             Duration.ofNanos(System.nanoTime() - budget.startNanos()),
             sample.rows().rowCount(),
-            new ResultSample(1 / divisor, false),
+            ranking == GroupRanking.NONE
+                ? new ResultSample(1 / divisor, false)
+                : ResultSample.COMPLETE,
             true));
-    return Optional.of(
-        new Output(exchange.getReplacedNode(), task.interpretSample(result, sample), false));
+    return Optional.of(new Output(exchange.getReplacedNode(), relation, false));
   }
 
   private boolean isComplete(FragmentResult result) {

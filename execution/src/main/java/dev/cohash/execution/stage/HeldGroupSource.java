@@ -22,6 +22,7 @@ import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.source.HeldGroups;
 import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.round.GroupGather;
+import dev.cohash.estimation.round.SampledRows;
 import dev.cohash.estimation.types.RelationType;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,10 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Estimated groups whose merged rows are held by the nodes. See journal/range-merge.md. */
+/**
+ * Estimated groups that may be too many to be bounded one by one. Their point estimates then select
+ * those that are. See journal/range-merge.md.
+ */
 final class HeldGroupSource implements Source {
   /** This many groups are bounded one by one, however little time remains. */
   private static final long MIN_GATHERED_COUNT = 200_000;
@@ -42,14 +46,47 @@ final class HeldGroupSource implements Source {
   private static final int MIN_SAMPLED_COUNT = 20_000;
   private static final int MAX_SAMPLE_DIVISOR = 128;
 
-  private final Function<PlanNode, Source> interpreter;
+  private final GroupGather gather;
+  private final FragmentResult result;
+  private final PlanNode rows;
   private final Source allGroups;
-  private final HeldRows heldRows;
-  private final PlanNode.Gather rows;
-  private final StageExecutor executor;
+  private final Supplier<SampledRows> smallSample;
   private final Supplier<Optional<HeldGroups>> heldGroups;
 
-  HeldGroupSource(
+  /**
+   * @param boundedSample returns empty if all groups are bounded
+   */
+  private HeldGroupSource(
+      GroupGather gather,
+      FragmentResult result,
+      PlanNode rows,
+      Function<PlanNode, Optional<Batch>> replicatedQueries,
+      VariableAllocator variables,
+      Supplier<SampledRows> smallSample,
+      Supplier<Optional<SampledRows>> boundedSample,
+      boolean listsSortedPrefix) {
+    this.gather = gather;
+    this.result = result;
+    this.rows = rows;
+    this.smallSample = smallSample;
+    allGroups = gather.interpretResult(result, rows, replicatedQueries);
+    heldGroups =
+        Suppliers.memoize(
+            () ->
+                gather
+                    .findPointEstimates(result)
+                    .flatMap(
+                        estimates ->
+                            boundedSample
+                                .get()
+                                .map(
+                                    sample ->
+                                        createGroups(
+                                            estimates, sample, listsSortedPrefix, variables))));
+  }
+
+  /** Bounds as many of the groups that the nodes hold as the time and the memory allow. */
+  static Source createForDeadline(
       GroupGather gather,
       FragmentResult result,
       PlanNode.Gather rows,
@@ -57,31 +94,34 @@ final class HeldGroupSource implements Source {
       StageExecutor executor,
       VariableAllocator variables,
       long deadlineNanos) {
-    allGroups = gather.interpretResult(result, rows, replicatedQueries);
-    heldRows = requireNonNull(result.heldRows());
-    this.rows = rows;
-    this.executor = executor;
-    interpreter = subset -> gather.interpretResult(result, subset, _ -> Optional.empty());
-    int keyCount =
-        ((PlanNode.Aggregate) requireNonNull(gather.getFragment().mergePlan())).keys().size();
-    heldGroups =
-        Suppliers.memoize(
-            () -> {
-              long maxCount =
-                  Math.max(
-                      MIN_GATHERED_COUNT,
-                      Math.min(
-                          (deadlineNanos - System.nanoTime()) / NANOS_PER_GROUP,
-                          MemoryPool.getProcessPool().getAvailableBytes()
-                              / BYTES_PER_VALUE
-                              / rows.getOutputs().size()));
-              long groupCount = estimateGroupCount();
-              return groupCount <= maxCount
-                  ? Optional.empty()
-                  : gather
-                      .findPointEstimates(result)
-                      .map(estimates -> sampleGroups(groupCount, estimates, keyCount, variables));
-            });
+    HeldRows heldRows = requireNonNull(result.heldRows());
+    return new HeldGroupSource(
+        gather,
+        result,
+        rows,
+        replicatedQueries,
+        variables,
+        () -> SampledRows.fromSample(heldRows.mergeSample()),
+        () -> mergeLargeSample(heldRows, rows, executor, deadlineNanos),
+        false);
+  }
+
+  /** Bounds only {@code sample} and the first groups of the query's ranking. */
+  static Source createForRanking(
+      GroupGather gather,
+      FragmentResult result,
+      PlanNode rows,
+      SampledRows sample,
+      VariableAllocator variables) {
+    return new HeldGroupSource(
+        gather,
+        result,
+        rows,
+        _ -> Optional.empty(),
+        variables,
+        () -> sample,
+        () -> Optional.of(sample),
+        true);
   }
 
   @Override
@@ -92,8 +132,7 @@ final class HeldGroupSource implements Source {
   /** The sample that the coordinator has stands for all groups. */
   @Override
   public RelationType deriveType(BoundingContext context) {
-    Batch sample = Batch.fromBytes(heldRows.mergeSample().rows());
-    return interpreter.apply(new PlanNode.Values(rows.getOutputs(), sample)).deriveType(context);
+    return interpretSubset(smallSample.get().rows()).deriveType(context);
   }
 
   @Override
@@ -106,22 +145,44 @@ final class HeldGroupSource implements Source {
     return heldGroups.get();
   }
 
+  private Source interpretSubset(Batch subset) {
+    return gather.interpretResult(
+        result, new PlanNode.Values(rows.getOutputs(), subset), _ -> Optional.empty());
+  }
+
+  /** Returns empty if all groups can be bounded by {@code deadlineNanos}. */
+  private static Optional<SampledRows> mergeLargeSample(
+      HeldRows heldRows, PlanNode.Gather rows, StageExecutor executor, long deadlineNanos) {
+    int columnCount = rows.getOutputs().size();
+    long maxCount =
+        Math.max(
+            MIN_GATHERED_COUNT,
+            Math.min(
+                (deadlineNanos - System.nanoTime()) / NANOS_PER_GROUP,
+                MemoryPool.getProcessPool().getAvailableBytes() / BYTES_PER_VALUE / columnCount));
+    long groupCount = estimateGroupCount(heldRows, columnCount);
+    if (groupCount <= maxCount) {
+      return Optional.empty();
+    }
+    int divisor =
+        (int) Math.min(MAX_SAMPLE_DIVISOR, Long.highestOneBit(groupCount / MIN_SAMPLED_COUNT));
+    return Optional.of(new SampledRows(executor.mergeRanges(rows.input(), divisor), divisor, 1));
+  }
+
   /** A sample is empty if the groups of a single range key exceed its size. */
-  private long estimateGroupCount() {
+  private static long estimateGroupCount(HeldRows heldRows, int columnCount) {
     GroupSample sample = heldRows.mergeSample();
     long sampledCount = Batch.fromBytes(sample.rows()).rowCount();
     return sampledCount > 0
         ? sampledCount * sample.divisor()
-        : heldRows.getByteCount() / Long.BYTES / rows.getOutputs().size();
+        : heldRows.getByteCount() / Long.BYTES / columnCount;
   }
 
-  private HeldGroups sampleGroups(
-      long groupCount,
+  private HeldGroups createGroups(
       Map<Expression, Expression> estimates,
-      int keyCount,
+      SampledRows sample,
+      boolean listsSortedPrefix,
       VariableAllocator variables) {
-    int divisor =
-        (int) Math.min(MAX_SAMPLE_DIVISOR, Long.highestOneBit(groupCount / MIN_SAMPLED_COUNT));
     Map<Variable, Variable> copies =
         Maps.toMap(
             rows.getOutputs(), output -> variables.createVariable(output.name(), output.type()));
@@ -147,9 +208,10 @@ final class HeldGroupSource implements Source {
         Plans.appendAssignments(merged, assignments),
         Maps.filterKeys(columns, value -> !(value instanceof Variable)),
         merged.getOutputs(),
-        keyCount,
-        executor.mergeRanges(rows.input(), divisor),
-        1.0 / divisor,
-        subset -> interpreter.apply(new PlanNode.Values(rows.getOutputs(), subset)));
+        ((PlanNode.Aggregate) requireNonNull(gather.getFragment().mergePlan())).keys().size(),
+        sample.rows(),
+        1.0 / sample.groupDivisor(),
+        listsSortedPrefix,
+        this::interpretSubset);
   }
 }

@@ -17,7 +17,7 @@ import java.util.Map;
  * @param roundNumber starts at 1; fragments with the same number are independent of each other
  * @param isPartitioned false if the fragment read only replicated tables
  * @param rowCount the rows of the merged result
- * @param isGroupSample whether {@code sample} consists of some of the groups, or of their values
+ * @param isGroupSample whether only some of the groups, or of their values, are bounded
  */
 public record RoundResult(
     int roundNumber,

@@ -128,7 +128,6 @@ final class HeldGroupsTest {
   @ValueSource(
       strings = {
         "SELECT product_id, sum(amount) AS revenue FROM line_items GROUP BY 1",
-        "SELECT product_id, week, revenue FROM g ORDER BY revenue DESC, 1, 2 LIMIT 20",
         "SELECT product_id, week, units FROM g WHERE units > 30",
         "SELECT category, avg(revenue) AS mean_revenue, count(*) AS weeks, max(units) AS most FROM g JOIN products USING (product_id) GROUP BY 1",
         "SELECT category, regr_slope(ln(units), ln(revenue / units)) AS slope FROM g JOIN products USING (product_id) WHERE revenue > 0 GROUP BY 1",

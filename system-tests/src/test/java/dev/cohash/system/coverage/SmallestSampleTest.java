@@ -45,7 +45,7 @@ final class SmallestSampleTest {
   @ValueSource(
       strings = {
         "SELECT product_id, sum(amount) AS n FROM lines GROUP BY 1",
-        "SELECT product_id, sum(amount) AS n FROM lines GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+        "SELECT product_id, sum(amount) AS n FROM lines GROUP BY 1 ORDER BY 1",
         "SELECT product_id, week, sum(amount) AS n FROM lines GROUP BY 1, 2 HAVING sum(amount) > 1000",
         "SELECT product_id, percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) AS n FROM lines GROUP BY 1"
       })

@@ -22,7 +22,8 @@ record InProcessRanges(
     Fragment fragment,
     List<byte[]> results,
     PartitionSnapshot replicated,
-    LongAdder gatheredRowCount)
+    LongAdder gatheredRowCount,
+    CompletableFuture<?> mergeStart)
     implements HeldRows {
   private static final int RANGE_COUNT = 4;
   private static final int PIECE_COUNT = 16;
@@ -32,7 +33,8 @@ record InProcessRanges(
       Fragment fragment,
       FragmentResult result,
       PartitionSnapshot replicated,
-      LongAdder gatheredRowCount) {
+      LongAdder gatheredRowCount,
+      CompletableFuture<?> mergeStart) {
     if (fragment.rangeKeyIndexes().isEmpty() || result.partialResults().isEmpty()) {
       return result;
     }
@@ -46,7 +48,7 @@ record InProcessRanges(
         result.missingPartitions(),
         result.executionCount(),
         result.hedgeCount(),
-        new InProcessRanges(fragment, results, replicated, gatheredRowCount));
+        new InProcessRanges(fragment, results, replicated, gatheredRowCount, mergeStart));
   }
 
   @Override
@@ -74,7 +76,7 @@ record InProcessRanges(
       ranges.add(Batch.fromBytes(plan.finishRange(merged, replicated, context).toPackedBytes()));
       gatheredRowCount.add(ranges.getLast().rowCount());
     }
-    return CompletableFuture.completedFuture(ranges);
+    return mergeStart.thenApply(_ -> ranges);
   }
 
   @Override

@@ -425,6 +425,11 @@ public final class InProcessWarehouse implements AutoCloseable {
      * counter of the rows that the range owners send.
      */
     public LongAdder holdResults() {
+      return holdResultsUntil(CompletableFuture.completedFuture(null));
+    }
+
+    /** As {@link #holdResults}, but no range is merged before {@code mergeStart} completes. */
+    public LongAdder holdResultsUntil(CompletableFuture<?> mergeStart) {
       LongAdder rowCount = new LongAdder();
       timeout = Duration.ZERO;
       holder =
@@ -433,7 +438,8 @@ public final class InProcessWarehouse implements AutoCloseable {
                   fragment,
                   result,
                   getSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX),
-                  rowCount);
+                  rowCount,
+                  mergeStart);
       return rowCount;
     }
 

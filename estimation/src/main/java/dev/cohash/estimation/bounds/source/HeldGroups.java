@@ -17,12 +17,14 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Estimated groups that stay on the nodes, because they are too many to be bounded one by one.
+ * Estimated groups that are too many to be bounded one by one. They may stay on the nodes.
  *
  * @param estimates outputs the point estimates of all groups, and the following columns
  * @param smoothColumns the estimate of each smooth expression, which rounded totals would bias
  * @param mergedColumns the keys, which are the first {@code keyCount}, the totals and the moments
  * @param sample the merged columns of a random {@code sampledShare} of the groups
+ * @param listsSortedPrefix whether a Sort without a Limit lists only its first groups and the
+ *     sample
  * @param subsets returns the relation of some groups, given their merged columns
  */
 public record HeldGroups(
@@ -32,6 +34,7 @@ public record HeldGroups(
     int keyCount,
     Batch sample,
     double sampledShare,
+    boolean listsSortedPrefix,
     Function<Batch, Source> subsets) {
   /** Makes an operator above {@link #estimates} read its additional columns, and pass them on. */
   public PlanNode adaptOperator(PlanNode operator) {
