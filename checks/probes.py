@@ -19,9 +19,11 @@ def run_probes(endpoints):
     # Roles are created on the first coordinator and used on the last.
     roles = {name: dataclasses.replace(endpoints[-1], user=prefix + name, password=password) for name in ROLE_PROBES}
     with Connection(endpoint, TIMEOUT_SECONDS) as connection:
+        connection.execute_simple("GRANT analysts TO admin")
         for sql in SETUP:
             connection.execute_simple(sql.replace("{p}", prefix))
         connection.execute_simple(f"CREATE ROLE {prefix}reader PASSWORD '{password}' IN ROLE analysts")
+        connection.execute_simple(f"GRANT SELECT ON {prefix}sites TO {prefix}reader")
         connection.execute_simple(f"ALTER ROLE {prefix}reader SET cohash.answer_mode = explicit")
         connection.execute_simple(f"CREATE ROLE {prefix}loader PASSWORD '{password}' ACCESS loader IN ROLE analysts")
         verdicts = [_run_probe(name, steps, endpoint, prefix) for name, steps in PROBES.items()]

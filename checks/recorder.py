@@ -71,6 +71,9 @@ class Recorder:
             "header", prefix=self._prefix, coordinator_count=len(self._endpoints), **vars(self._workload)
         )
         with Connection(self._endpoints[0], 60) as connection:
+            # Releases before 0.6.0 give admin estimates, and refuse the grant.
+            if connection.execute_simple("SHOW cohash.answer_mode").rows[0][0] == "explicit":
+                connection.execute_simple("GRANT analysts TO admin")
             for name in TABLES:
                 sql = get_create_statement(name, self._prefix)
                 connection.execute_simple(sql if declares_cascades else sql.replace(" ON DELETE CASCADE", ""))

@@ -86,7 +86,9 @@ def get_view_statements(prefix: str, password: str) -> list[str]:
     role, schema = get_reader_role(prefix), f"{prefix}private"
     return [
         f"CREATE ROLE {role} PASSWORD '{password}' IN ROLE analysts",
-        f"REVOKE SELECT ON {prefix}accounts, {prefix}invoices FROM PUBLIC",
+        f"GRANT SELECT ON {', '.join(prefix + name for name in TABLES)} TO {role}",
+        # The tables of an upgraded cluster are granted to PUBLIC.
+        f"REVOKE SELECT ON {prefix}accounts, {prefix}invoices FROM PUBLIC, {role}",
         f"CREATE SCHEMA {schema}",
         *(f"CREATE VIEW {schema}.{name} AS {query.format(prefix=prefix)}" for name, query in VIEWS.items()),
         f"GRANT USAGE ON SCHEMA {schema} TO {role}",

@@ -53,7 +53,7 @@ def list_other_grantors(session: psycopg.Connection, schema: str, name: str) -> 
 
 
 def restore_grants(session: psycopg.Connection, schema: str, name: str, expected: set[Grant]) -> None:
-    """Changes only what differs, so that an automatic grant to PUBLIC stays automatic."""
+    """Changes only what differs."""
     current = list_grants(session, schema, name)
     column_names = {None} | {column_name for (column_name,) in session.execute(COLUMNS_QUERY, (schema, name))}
     expected = {grant for grant in expected if grant.column_name in column_names}

@@ -28,7 +28,7 @@ class SupersetTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         execute_sql(
-            f"""DROP ROLE IF EXISTS dashboards; CREATE ROLE dashboards PASSWORD '{PASSWORD}';
+            f"""DROP ROLE IF EXISTS dashboards; CREATE ROLE dashboards PASSWORD '{PASSWORD}' ACCESS read_only;
             ALTER ROLE dashboards SET cohash.answer_mode = explicit"""
         )
         cls.api_url = cls.start_server()

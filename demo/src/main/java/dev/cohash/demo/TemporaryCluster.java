@@ -62,7 +62,7 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   public Connection openConnection() throws IOException, SQLException {
-    return SqlUrl.openConnection(getCluster().getSqlUrls().getFirst());
+    return SqlUrl.openLabelReader(getCluster().getSqlUrls().getFirst(), Duration.ZERO);
   }
 
   public void loadHistory(RetailGenerator generator, int batchCount)

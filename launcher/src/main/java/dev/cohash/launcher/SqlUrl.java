@@ -27,10 +27,21 @@ public final class SqlUrl {
 
   /** The connection fails if the server is silent for {@code timeout}. */
   public static Connection openConnection(String url, Duration timeout) throws SQLException {
+    return openConnection(url, createTimeouts(timeout));
+  }
+
+  /** For a program that reads the label columns, and so accepts estimates under any role. */
+  public static Connection openLabelReader(String url, Duration timeout) throws SQLException {
+    Properties properties = createTimeouts(timeout);
+    properties.setProperty("options", "-c cohash.answer_mode=best_effort");
+    return openConnection(url, properties);
+  }
+
+  private static Properties createTimeouts(Duration timeout) {
     Properties properties = new Properties();
     properties.setProperty("connectTimeout", String.valueOf(timeout.toSeconds()));
     properties.setProperty("socketTimeout", String.valueOf(timeout.toSeconds()));
-    return openConnection(url, properties);
+    return properties;
   }
 
   /** {@code driverProperties} are those of the PostgreSQL JDBC driver. */

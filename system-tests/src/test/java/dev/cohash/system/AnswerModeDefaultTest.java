@@ -3,6 +3,8 @@ package dev.cohash.system;
 import static dev.cohash.system.Sql.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.launcher.ClusterSpec;
+import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.net.URI;
@@ -36,6 +38,7 @@ final class AnswerModeDefaultTest {
         admin,
         """
         CREATE TABLE sales AS SELECT id FROM generate_series(1, 400) id;
+        GRANT SELECT ON sales TO PUBLIC;
         CREATE ROLE pricing IN ROLE analysts;
         CREATE ROLE maria PASSWORD 'test' IN ROLE pricing;
         CREATE ROLE charts PASSWORD 'test';
@@ -102,6 +105,24 @@ final class AnswerModeDefaultTest {
       execute(admin, "REVOKE pricing FROM pablo");
       Sql.assertSqlState("53000", () -> execute(pablo, query))
           .hasMessageContainingAll("best_effort", "analysts", "cohash_answer()");
+    }
+  }
+
+  @Test
+  void givesAdminEstimatesOnlyAsAMemberOfAnalysts(@TempDir Path directory)
+      throws IOException, SQLException {
+    try (ProcessCluster processes =
+            new ProcessCluster(LocalCluster.startCluster(directory, new ClusterSpec(2, 4, 1)));
+        Connection connection = processes.openConnection(0)) {
+      assertThat(Sql.queryColumn(connection, "SHOW cohash.answer_mode"))
+          .containsExactly("explicit");
+      execute(connection, "GRANT analysts TO admin");
+      assertThat(Sql.queryColumn(connection, "SHOW cohash.answer_mode"))
+          .containsExactly("best_effort");
+      execute(connection, "REVOKE analysts FROM admin");
+      assertThat(Sql.queryColumn(connection, "SHOW cohash.answer_mode"))
+          .containsExactly("explicit");
+      Sql.assertSqlState("42501", () -> execute(connection, "GRANT pg_read_all_data TO admin"));
     }
   }
 

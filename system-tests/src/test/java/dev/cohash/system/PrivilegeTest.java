@@ -312,23 +312,6 @@ final class PrivilegeTest {
   }
 
   @Test
-  void keepsACopyOfRestrictedDataInPublicRestricted() throws SQLException {
-    execute(
-        admin,
-        """
-        CREATE VIEW public.margins AS SELECT cost FROM costs; CREATE TABLE public.copied AS TABLE deals;
-        CREATE TABLE public.days AS SELECT 1 AS id; CREATE VIEW public.today AS TABLE public.days""");
-    assertSqlState("42501", () -> execute(maria, "TABLE margins"));
-    assertSqlState("42501", () -> execute(maria, "TABLE copied"));
-    assertThat(queryColumn(maria, "TABLE today")).containsExactly("1");
-
-    execute(
-        admin,
-        "ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE SELECT ON TABLES FROM PUBLIC; CREATE TABLE public.weeks (id integer)");
-    assertSqlState("42501", () -> execute(maria, "TABLE weeks"));
-  }
-
-  @Test
   void checksAWriteAgainAtItsCommit() throws SQLException {
     execute(admin, "CREATE TABLE notes (id integer); GRANT INSERT ON notes TO maria");
     execute(maria, "BEGIN; INSERT INTO finance.notes VALUES (1)");

@@ -18,7 +18,12 @@ public record ProcessCluster(LocalCluster processes) implements AutoCloseable {
   private static final Duration REPLICATION_TIMEOUT = Duration.ofMinutes(3);
 
   public static ProcessCluster start(Path directory, ClusterSpec spec) throws IOException {
-    return new ProcessCluster(LocalCluster.startCluster(directory, spec));
+    boolean isNew = !LocalCluster.containsCluster(directory);
+    LocalCluster processes = LocalCluster.startCluster(directory, spec);
+    if (isNew) {
+      Sql.grantEstimatesToAdmin(processes.getSqlUrls().getFirst());
+    }
+    return new ProcessCluster(processes);
   }
 
   /** Starts two nodes and one coordinator, whose heap is at least 1 GiB. */

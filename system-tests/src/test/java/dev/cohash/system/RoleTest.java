@@ -36,6 +36,7 @@ final class RoleTest {
     cluster = TestCluster.start(directory, 2, 4);
     admin = cluster.openConnection();
     Sql.execute(admin, "CREATE TABLE prices (id integer PRIMARY KEY) DISTRIBUTED BY (id)");
+    Sql.execute(admin, "GRANT SELECT ON prices TO PUBLIC");
   }
 
   @AfterAll

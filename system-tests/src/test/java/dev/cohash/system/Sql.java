@@ -3,6 +3,7 @@ package dev.cohash.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -24,6 +25,14 @@ public final class Sql {
   public static void execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
+    }
+  }
+
+  static void grantEstimatesToAdmin(String sqlUrl) {
+    try (Connection connection = SqlUrl.openConnection(sqlUrl)) {
+      execute(connection, "GRANT analysts TO admin");
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot grant analysts to admin", e);
     }
   }
 

@@ -113,6 +113,7 @@ public final class TestCluster implements AutoCloseable {
       startNode(nodeId);
     }
     awaitReplication();
+    Sql.grantEstimatesToAdmin(getSqlUrl());
     return this;
   }
 

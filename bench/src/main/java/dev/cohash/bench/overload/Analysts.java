@@ -94,7 +94,8 @@ final class Analysts {
   private static void createRole(Statement statement, String role, String password)
       throws SQLException {
     statement.execute("DROP ROLE IF EXISTS " + role);
-    statement.execute("CREATE ROLE %s PASSWORD '%s' IN ROLE analysts".formatted(role, password));
+    statement.execute(
+        "CREATE ROLE %s PASSWORD '%s' ACCESS read_only IN ROLE analysts".formatted(role, password));
   }
 
   private static String replaceUser(String url, String role, String password) {

@@ -37,7 +37,8 @@ final class CancellationScenario {
   void runScenario() throws IOException, SQLException {
     sleepUninterruptibly(INTERVAL);
     double idleCores = measureCores();
-    try (Connection connection = SqlUrl.openConnection(cluster.getSqlUrls().getFirst());
+    try (Connection connection =
+            SqlUrl.openLabelReader(cluster.getSqlUrls().getFirst(), Duration.ZERO);
         Statement statement = connection.createStatement()) {
       report.addFigure("A query too heavy for its deadline", "%s", runToDeadline(connection));
       sleepUninterruptibly(STOP_DELAY);

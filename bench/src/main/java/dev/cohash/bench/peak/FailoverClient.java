@@ -19,7 +19,7 @@ final class FailoverClient implements AutoCloseable {
   FailoverClient(List<String> sqlUrls, int clientIndex) throws SQLException {
     this.sqlUrls = sqlUrls;
     urlIndex = clientIndex % sqlUrls.size();
-    connection = SqlUrl.openConnection(sqlUrls.get(urlIndex), SOCKET_TIMEOUT);
+    connection = SqlUrl.openLabelReader(sqlUrls.get(urlIndex), SOCKET_TIMEOUT);
   }
 
   LabeledAnswer runQuery(String sql) throws SQLException {
@@ -27,7 +27,7 @@ final class FailoverClient implements AutoCloseable {
       try {
         if (connection.isClosed()) {
           urlIndex = (urlIndex + 1) % sqlUrls.size();
-          connection = SqlUrl.openConnection(sqlUrls.get(urlIndex), SOCKET_TIMEOUT);
+          connection = SqlUrl.openLabelReader(sqlUrls.get(urlIndex), SOCKET_TIMEOUT);
         }
         return LabeledAnswer.runQuery(connection, sql);
       } catch (SQLException e) {

@@ -54,7 +54,7 @@ public final class Revocations {
                       ? acl.withGrants(List.of())
                       : acl);
         }
-        case Revocation.EvictedRevocations _ -> roles.clear();
+        case Revocation.EvictedRevocations _ -> roles.values().removeIf(role -> !role.isBuiltIn());
         case Revocation.AlteredRole altered ->
             roles.computeIfPresent(altered.roleId(), (_, role) -> alterRole(role, altered));
       }

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The access control list of one object. As in PostgreSQL, the owner's privileges are ordinary
  * grants, and the owner can grant any privilege.
  *
- * @param hasAutomaticGrant whether PUBLIC can select a view only by the default of all creators;
- *     null for other objects, and for a view of formats 1 to 4 until it is granted to PUBLIC
+ * @param hasAutomaticGrant whether PUBLIC can select a view only by the automatic grant of formats
+ *     1 to 5; null for other objects, and for a view of formats 1 to 4 until it is granted to
+ *     PUBLIC
  */
 public record Acl(
     Securable object, long ownerId, List<Grant> grants, @Nullable Boolean hasAutomaticGrant) {
@@ -47,14 +48,19 @@ public record Acl(
         : empty.addOwnerGrants(ownerId, object.listPrivileges());
   }
 
+  /** Returns the lists of a new cluster, in which the role admin owns everything. */
+  static List<Acl> createClusterLists() {
+    return List.of(
+        createPublic(new Securable.OfDatabase(), Privilege.TEMPORARY, Privilege.CONNECT),
+        createPublic(new Securable.OfSchema(Schema.PUBLIC), Privilege.USAGE));
+  }
+
   /**
-   * Returns the lists of a new cluster, or of one of format 1 to 3 with {@code relationNames}. The
-   * role admin owns everything, and every role can read the current and future relations of public.
+   * Returns the lists of a cluster of format 1 to 3 with {@code relationNames}, which every role
+   * can read. A cluster of format 4 or 5 started with them too.
    */
-  static List<Acl> createClusterLists(List<RelationName> relationNames) {
-    List<Acl> acls = new ArrayList<>();
-    acls.add(createPublic(new Securable.OfDatabase(), Privilege.TEMPORARY, Privilege.CONNECT));
-    acls.add(createPublic(new Securable.OfSchema(Schema.PUBLIC), Privilege.USAGE));
+  static List<Acl> createLegacyLists(List<RelationName> relationNames) {
+    List<Acl> acls = new ArrayList<>(createClusterLists());
     acls.add(
         createPublic(
             new Securable.OfDefaults(Role.PUBLIC.id(), Schema.PUBLIC, false), Privilege.SELECT));

@@ -43,13 +43,23 @@ public record Catalog(
     this.views = views;
     this.roles = roles == null ? List.of() : roles;
     this.schemas = schemas == null ? List.of(new Schema(Schema.PUBLIC, null)) : schemas;
-    this.acls = acls == null ? Acl.createClusterLists(listRelationNames(Schema.PUBLIC)) : acls;
+    this.acls = acls == null ? Acl.createLegacyLists(listRelationNames(Schema.PUBLIC)) : acls;
     this.comments = comments == null ? List.of() : comments;
     this.savedQueries = savedQueries == null ? List.of() : savedQueries;
   }
 
   public Catalog(int partitionCount, List<Table> tables, List<View> views) {
     this(partitionCount, tables, views, null, null, null, null, null);
+  }
+
+  /** Returns the catalog of a new cluster of {@code formatVersion}. */
+  public static Catalog createInitial(int partitionCount, int formatVersion) {
+    if (formatVersion < 6) {
+      return new Catalog(partitionCount, List.of(), List.of());
+    }
+    List<Role> roles = List.of(Role.BOOTSTRAP.withMemberships(List.of()));
+    return new Catalog(
+        partitionCount, List.of(), List.of(), roles, null, Acl.createClusterLists(), null, null);
   }
 
   /** Returns this catalog with no foreign keys but the parent keys of colocated tables. */

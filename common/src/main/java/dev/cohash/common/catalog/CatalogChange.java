@@ -2,7 +2,6 @@ package dev.cohash.common.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +11,8 @@ public sealed interface CatalogChange {
   /**
    * Who creates a relation. It is null in formats 1 to 3, in which the role admin owned everything.
    *
-   * @param isConfidential whether the relation derives from data that not every role can read, so
-   *     that only its owner's default privileges apply to it
+   * @param isConfidential set only in log entries of formats 4 and 5, for a relation that got no
+   *     automatic grant to PUBLIC
    */
   record Creator(long ownerId, boolean isConfidential) {}
 
@@ -22,11 +21,6 @@ public sealed interface CatalogChange {
       implements CatalogChange {
     public CreateTable(Table table, boolean ifNotExists) {
       this(table, ifNotExists, null);
-    }
-
-    public CreateTable markConfidential() {
-      return new CreateTable(
-          table, ifNotExists, new Creator(Objects.requireNonNull(creator).ownerId(), true));
     }
   }
 

@@ -40,13 +40,20 @@ public record Role(
   /** The grantee that stands for every role. It is not a role of any catalog. */
   public static final Role PUBLIC = createGroup(-4, "public");
 
-  /** The superuser that always exists. Its password is in a file of each coordinator. */
+  /**
+   * The superuser that always exists. Its password is in a file of each coordinator. This is the
+   * role of formats 1 to 5; a later catalog stores a copy with the current membership of {@link
+   * #ANALYSTS}.
+   */
   public static final Role BOOTSTRAP =
       createGroup(0, "admin")
           .withAttributes(new Attributes(true, true, null))
           .addMembership(ANALYSTS);
 
-  /** The roles that every catalog has without storing them. No statement can change them. */
+  /**
+   * The roles that every catalog has without storing them. Only one membership of {@link
+   * #BOOTSTRAP} can change.
+   */
   public static final List<Role> BUILT_IN =
       List.of(BOOTSTRAP, ANALYSTS, READ_ALL_DATA, WRITE_ALL_DATA);
 
@@ -153,7 +160,7 @@ public record Role(
             .toList());
   }
 
-  private Role addMembership(Role group) {
+  public Role addMembership(Role group) {
     return addMembership(new Membership(group.id, 0, false));
   }
 

@@ -29,9 +29,10 @@ public final class RoleGraph {
     storedRoles.forEach(role -> rolesByName.put(role.name(), role));
     for (Role builtIn : Role.BUILT_IN) {
       Role role = builtIn;
-      while (rolesByName.putIfAbsent(role.name(), role) != null) {
+      while (rolesByName.getOrDefault(role.name(), role).id() != role.id()) {
         role = role.withName(RESERVED_PREFIX + role.name());
       }
+      rolesByName.putIfAbsent(role.name(), role);
       rolesById.put(role.id(), role);
     }
     storedRoles.forEach(role -> rolesById.put(role.id(), role));

@@ -1,5 +1,6 @@
 package dev.cohash.common.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,17 @@ public sealed interface Securable {
   /**
    * The template for the schemas, or else the relations, that a role will create.
    *
-   * @param creatorId that of {@link Role#PUBLIC} stands for every role
+   * @param creatorId that of {@link Role#PUBLIC} marks an {@link #isAutomaticGrant automatic grant}
    * @param schemaName if not null, the privileges are added to the others in this schema only
    */
   record OfDefaults(long creatorId, @Nullable String schemaName, boolean isForSchemas)
       implements Securable {
+    /** Formats 4 and 5 applied such a template for every creator. Only their log entries use it. */
+    @JsonIgnore
+    public boolean isAutomaticGrant() {
+      return creatorId == Role.PUBLIC.id();
+    }
+
     @Override
     public String toString() {
       return "default privileges";

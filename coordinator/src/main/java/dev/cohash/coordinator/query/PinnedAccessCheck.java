@@ -74,12 +74,6 @@ record PinnedAccessCheck(
         : query;
   }
 
-  /** Returns whether every role could read the tables of {@code query} as far as it can now. */
-  boolean wasPublic(QueryPlan query) {
-    return listScannedTables(query).stream()
-        .allMatch(table -> hadReads(Role.PUBLIC, Role.PUBLIC, table));
-  }
-
   private List<Table> listScannedTables(QueryPlan query) {
     Collection<Integer> tableIds = ScannedTables.listTableIds(query.root());
     return pinnedCatalog.tables().stream().filter(table -> tableIds.contains(table.id())).toList();

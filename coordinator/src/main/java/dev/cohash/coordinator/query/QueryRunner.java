@@ -471,17 +471,6 @@ public final class QueryRunner {
                 .withDisclosure(new DisclosureGuard(permitted).resolveDisclosure(state, overlaid)));
   }
 
-  /**
-   * Returns whether {@code query} reads a pinned version, since which the access of every role to
-   * one of its tables has grown.
-   */
-  public boolean readsRestrictedVersion(QueryPlan query, StateRead read) {
-    long latestVersion = read.state().getLoadVersion();
-    long version = settings.getPinnedLoadVersion().orElse(latestVersion);
-    return version < latestVersion
-        && !createAccessCheck(read.state().catalog(), version).wasPublic(query);
-  }
-
   private PinnedAccessCheck createAccessCheck(Catalog catalog, long loadVersion) {
     return new PinnedAccessCheck(
         catalog,

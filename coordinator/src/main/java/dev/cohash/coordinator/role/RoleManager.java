@@ -228,18 +228,25 @@ public record RoleManager(Role role, Role sessionRole, RoleGraph roles) {
   private RoleChange resolveMembers(
       RoleStatement.ChangeMembers change, Function<String, Role> lookup) {
     change.groups().forEach(this::checkNoNamesake);
-    return new RoleChange.ChangeMembers(
-        change.action(),
+    List<Long> groupIds =
         change.groups().stream()
             .map(this::resolveName)
             .map(lookup)
             .map(Role::id)
             .distinct()
-            .toList(),
+            .toList();
+    boolean acceptsAdmin = groupIds.equals(List.of(Role.ANALYSTS.id()));
+    return new RoleChange.ChangeMembers(
+        change.action(),
+        groupIds,
         change.members().stream()
             .map(this::resolveName)
             .map(lookup)
-            .map(RoleManager::getChangeableId)
+            .map(
+                member ->
+                    acceptsAdmin && member.id() == Role.BOOTSTRAP.id()
+                        ? member.id()
+                        : getChangeableId(member))
             .distinct()
             .toList(),
         role.id());

@@ -410,12 +410,7 @@ final class StatementExecutor {
             .filter(found -> found.getColumnTypes().equals(create.table().table().getColumnTypes()))
             .orElse(null);
     if (table == null) {
-      List<String> skipNotices =
-          transaction.changeCatalog(
-              queryRunner.readsRestrictedVersion(create.source(), execution.read())
-                  ? create.table().markConfidential()
-                  : create.table(),
-              state);
+      List<String> skipNotices = transaction.changeCatalog(create.table(), state);
       sendNotices(create.notices(), skipNotices);
       if (!skipNotices.isEmpty()) {
         state

@@ -45,7 +45,7 @@ record TemporaryTableWriter(
       return new Command("CREATE TABLE");
     }
     Batch rows = queryRunner.runExactQuery(create.source(), read).rows();
-    tables.appendRows(name, rows, queryRunner.readsRestrictedVersion(create.source(), read));
+    tables.appendRows(name, rows);
     return new Command("SELECT " + rows.rowCount());
   }
 
@@ -123,10 +123,7 @@ record TemporaryTableWriter(
 
   StatementResult insertRows(Statement.Insert insert, StateRead read) {
     Batch rows = queryRunner.runExactQuery(insert.source(), read).rows();
-    tables.appendRows(
-        insert.table().name().localName(),
-        insert.defaults().fillRows(rows),
-        insert.isConfidential() || queryRunner.readsRestrictedVersion(insert.source(), read));
+    tables.appendRows(insert.table().name().localName(), insert.defaults().fillRows(rows));
     return new Command("INSERT 0 " + rows.rowCount());
   }
 
@@ -143,8 +140,7 @@ record TemporaryTableWriter(
               block -> {
                 Batch rows =
                     block.parseRows(settings.getTimeZone(), settings.getDateOrder()).rows();
-                tables.appendRows(
-                    copy.table().name().localName(), copy.defaults().fillRows(rows), false);
+                tables.appendRows(copy.table().name().localName(), copy.defaults().fillRows(rows));
                 rowCount.add(rows.rowCount());
               });
           return rowCount.sum();

@@ -197,8 +197,7 @@ public final class TemporaryTables {
     dropTables(List.copyOf(tables.keySet()));
   }
 
-  /** {@code isConfidential} tells that {@code newRows} derive from what not every role can read. */
-  public void appendRows(String name, Batch newRows, boolean isConfidential) {
+  public void appendRows(String name, Batch newRows) {
     Contents contents = requireNonNull(tables.get(name));
     checkLimit(
         (long) contents.rows().rowCount() + newRows.rowCount(), MAX_ROW_COUNT, "rows in a table");
@@ -213,9 +212,9 @@ public final class TemporaryTables {
         Batch.concatenateBatches(table.getColumnTypes(), List.of(contents.rows(), newRows));
     checkNotNull(table, newRows);
     checkPrimaryKey(table, rows);
-    Creator creator =
-        isConfidential ? new Creator(contents.creator().ownerId(), true) : contents.creator();
-    tables.put(name, new Contents(table, rows, contents.byteCount() + byteCount, null, creator));
+    tables.put(
+        name,
+        new Contents(table, rows, contents.byteCount() + byteCount, null, contents.creator()));
   }
 
   void endTransaction(boolean committed) {

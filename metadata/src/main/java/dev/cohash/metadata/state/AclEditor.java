@@ -1,5 +1,7 @@
 package dev.cohash.metadata.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -7,12 +9,14 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.SuccessorsFunction;
 import com.google.common.graph.Traverser;
 import dev.cohash.common.access.Authorizer;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.AclChange;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.GrantAction;
 import dev.cohash.common.catalog.Permission;
+import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Securable;
@@ -85,7 +89,7 @@ final class AclEditor {
                 getAcl(new Securable.OfDefaults(ownerId, name.schemaName(), false)).grants());
     boolean isExplicit = allowsPublicSelect(acl);
     Acl common = acls.get(new Securable.OfDefaults(Role.PUBLIC.id(), name.schemaName(), false));
-    if (common != null && (creator == null || !creator.isConfidential())) {
+    if (formatVersion < 6 && common != null && (creator == null || !creator.isConfidential())) {
       acl = acl.addGrants(common.withOwner(ownerId).grants());
     }
     if (isView && formatVersion >= 5) {
@@ -95,16 +99,49 @@ final class AclEditor {
   }
 
   /**
-   * Ends the automatic grant of the view {@code name}, which now reads restricted data, and of the
-   * views over it. Those over a view with an explicit grant to PUBLIC keep theirs.
+   * Keeps the grant to PUBLIC that an earlier release gave a view unasked from publishing the data
+   * of its {@code replacement}.
    */
-  void revokeAutomaticGrants(RelationName name) {
+  void replaceView(View replacement, CatalogChange.@Nullable Creator creator) {
+    if (formatVersion >= 6
+        ? readsRestrictedData(replacement)
+        : formatVersion == 5 && creator != null && creator.isConfidential()) {
+      revokeAutomaticGrants(replacement.name());
+    }
+  }
+
+  private boolean readsRestrictedData(View view) {
+    List<Requirement> requirements = new ArrayList<>();
+    view.functions()
+        .forEach(call -> requirements.add(Requirement.createUsage(call.name().schemaName())));
+    for (RelationName name : view.listDependencyNames()) {
+      if (catalog.containsRelation(name)) {
+        requirements.add(Requirement.createUsage(name.schemaName()));
+        requirements.add(
+            Requirement.createGranted(new Securable.OfRelation(name), Privilege.SELECT));
+      }
+    }
+    return !requirements.stream().allMatch(item -> authorizer.isSatisfied(Role.PUBLIC, item));
+  }
+
+  /**
+   * Ends the automatic grant of the view {@code name}, and of the views over it. Those over a view
+   * with an explicit grant to PUBLIC keep theirs.
+   */
+  private void revokeAutomaticGrants(RelationName name) {
     Set<RelationName> visitedNames = Sets.newHashSet(name);
     Deque<RelationName> pendingNames = new ArrayDeque<>(visitedNames);
     while (!pendingNames.isEmpty()) {
       RelationName viewName = pendingNames.remove();
       Acl acl = getAcl(new Securable.OfRelation(viewName));
-      if (Boolean.TRUE.equals(acl.hasAutomaticGrant())) {
+      // Formats 1 to 4 do not record the origin of a grant. An entry of format 5 revokes those
+      // itself.
+      if (requireNonNullElse(acl.hasAutomaticGrant(), formatVersion >= 6)) {
+        if (allowsPublicSelect(acl)) {
+          noticeListener.accept(
+              "SELECT on %s, which an earlier release granted to PUBLIC, is revoked because PUBLIC cannot read the new definition's data; GRANT it again to publish that"
+                  .formatted(viewName));
+        }
         putAcl(acl.removeGrants(Acl.Grant::allowsPublicSelect).withAutomaticGrant(false));
       } else if (allowsPublicSelect(acl)) {
         continue;

@@ -474,9 +474,7 @@ public final class CatalogEditor {
           "cannot drop or rename the columns %s of view \"%s\"".formatted(oldNames, view.name()));
     }
     views.set(views.indexOf(replacedView.get()), view.withId(replacedView.get().id()));
-    if (formatVersion >= 5 && create.creator() != null && create.creator().isConfidential()) {
-      acls.revokeAutomaticGrants(view.name());
-    }
+    acls.replaceView(view, create.creator());
   }
 
   private Set<RelationName> resolveNames(String kind, List<RelationName> names, boolean ifExists) {

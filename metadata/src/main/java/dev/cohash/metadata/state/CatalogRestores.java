@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.codec.Cbor;
 import java.util.Comparator;
 import java.util.List;
@@ -14,8 +15,19 @@ final class CatalogRestores {
   private CatalogRestores() {}
 
   /** Returns whether {@code current} has nothing that a restore would replace. */
-  static boolean isRetained(Catalog current) {
-    return isRestored(current, new Catalog(current.partitionCount(), List.of(), List.of()));
+  static boolean isRetained(Catalog current, int formatVersion) {
+    return isRestored(
+        formatVersion < 6
+            ? current
+            : replaceAcls(
+                current,
+                current.acls().stream()
+                    .filter(
+                        acl ->
+                            !(acl.object() instanceof Securable.OfDefaults defaults
+                                && defaults.isAutomaticGrant()))
+                    .toList()),
+        Catalog.createInitial(current.partitionCount(), formatVersion));
   }
 
   /** Returns whether restoring {@code backup} would leave {@code current} as it is. */
@@ -29,13 +41,19 @@ final class CatalogRestores {
 
   /** A privilege that is revoked and granted again changes only the order. */
   private static Catalog sortAcls(Catalog catalog) {
+    return replaceAcls(
+        catalog,
+        catalog.acls().stream().map(acl -> acl.withGrants(sortByText(acl.grants()))).toList());
+  }
+
+  private static Catalog replaceAcls(Catalog catalog, List<Acl> acls) {
     return new Catalog(
         catalog.partitionCount(),
         catalog.tables(),
         catalog.views(),
         catalog.roles(),
         catalog.schemas(),
-        catalog.acls().stream().map(acl -> acl.withGrants(sortByText(acl.grants()))).toList(),
+        acls,
         catalog.comments(),
         catalog.savedQueries());
   }

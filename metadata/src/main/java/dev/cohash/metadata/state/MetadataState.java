@@ -163,7 +163,8 @@ public record MetadataState(
           "a backup can be restored only into a cluster that has never had a table, and has no view or added schema",
           "Start a new cluster.");
     }
-    if (formatVersion >= 5 && (restoredRolesHash != null || !CatalogRestores.isRetained(catalog))) {
+    if (formatVersion >= 5
+        && (restoredRolesHash != null || !CatalogRestores.isRetained(catalog, formatVersion))) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "this cluster has already been restored, or has functions, privileges, owners, quotas or comments that the backup would replace",

@@ -57,16 +57,20 @@ final class RoleEditor {
   /**
    * Returns the catalog of a backup with the roles of {@code current} added. A current role
    * prevails over a restored one of the same name, since it may be the one that restores. It gets
-   * that one's members, objects, privileges and saved queries.
+   * that one's members, objects, privileges and saved queries. The role admin gets estimates if it
+   * did in either catalog.
    */
   static Catalog mergeRoles(Catalog current, Catalog backup) {
     List<Role> currentRoles = current.roles();
-    List<Role> restoredRoles = backup.roles();
+    List<Role> restoredRoles = backup.roles().stream().filter(role -> !role.isBuiltIn()).toList();
     Map<String, Role> currentByName = Maps.uniqueIndex(currentRoles, Role::name);
     Map<Long, Long> newIds = new HashMap<>();
     restoredRoles.forEach(
         role -> newIds.put(role.id(), currentByName.getOrDefault(role.name(), role).id()));
     List<Role> roles = new ArrayList<>(currentRoles);
+    if (isAdminAnalyst(backup) && !isAdminAnalyst(current)) {
+      roles.replaceAll(role -> role.isBuiltIn() ? role.addMembership(Role.ANALYSTS) : role);
+    }
     for (Role role : restoredRoles) {
       if (!currentByName.containsKey(role.name())) {
         roles.add(
@@ -93,6 +97,14 @@ final class RoleEditor {
         backup.comments(),
         SavedQueryEditor.mergeQueries(
             current.savedQueries(), backup.savedQueries(), id -> newIds.getOrDefault(id, id)));
+  }
+
+  private static boolean isAdminAnalyst(Catalog catalog) {
+    return catalog
+        .createRoleGraph()
+        .getRole(Role.BOOTSTRAP.id())
+        .findMembership(Role.ANALYSTS.id())
+        .isPresent();
   }
 
   /**
@@ -146,7 +158,7 @@ final class RoleEditor {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(name));
     }
-    if (roles.size() >= MAX_ROLE_COUNT) {
+    if (roles.stream().filter(role -> !role.isBuiltIn()).count() >= MAX_ROLE_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a cluster can have at most %d roles".formatted(MAX_ROLE_COUNT));

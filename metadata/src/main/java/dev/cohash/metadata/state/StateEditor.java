@@ -133,7 +133,7 @@ final class StateEditor {
   void createCluster(Command.CreateCluster command) {
     if (settings.clusterId() == 0) {
       settings = command;
-      catalog = new Catalog(command.partitionCount(), List.of(), List.of());
+      catalog = Catalog.createInitial(command.partitionCount(), formatVersion);
       List<PartitionEntry> entries =
           Collections.nCopies(command.partitionCount(), PartitionEntry.EMPTY);
       manifest =

@@ -16,6 +16,7 @@ import dev.cohash.common.catalog.SavedQuery;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.View;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.metadata.Fixtures;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CatalogRestoresTest {
-  private static final Catalog EMPTY = new Catalog(4, List.of(), List.of());
+  private static final Catalog EMPTY = Catalog.createInitial(4, StorageFormat.VERSION);
   private static final Securable PUBLIC_SCHEMA = new Securable.OfSchema(Schema.PUBLIC);
   private static final Set<String> MERGED_COMPONENTS = Set.of("roles", "savedQueries");
 
@@ -75,7 +76,7 @@ class CatalogRestoresTest {
             .newInstance(values);
 
     assertThat(catalog).isNotEqualTo(EMPTY);
-    assertThat(CatalogRestores.isRetained(catalog))
+    assertThat(CatalogRestores.isRetained(catalog, StorageFormat.VERSION))
         .isEqualTo(MERGED_COMPONENTS.contains(changed.getName()));
     assertThat(CatalogRestores.isRestored(EMPTY, catalog)).isFalse();
     assertThat(CatalogRestores.isRestored(RoleEditor.mergeRoles(EMPTY, catalog), catalog)).isTrue();
@@ -85,11 +86,21 @@ class CatalogRestoresTest {
   void ignoresAPrivilegeThatWasRevokedAndGrantedAgain() {
     CatalogChange revocation = createPrivilegeChange(GrantAction.REVOKE);
 
-    assertThat(CatalogRestores.isRetained(applyChanges(revocation))).isFalse();
+    assertThat(CatalogRestores.isRetained(applyChanges(revocation), StorageFormat.VERSION))
+        .isFalse();
     assertThat(
             CatalogRestores.isRetained(
-                applyChanges(revocation, createPrivilegeChange(GrantAction.GRANT))))
+                applyChanges(revocation, createPrivilegeChange(GrantAction.GRANT)),
+                StorageFormat.VERSION))
         .isTrue();
+  }
+
+  @Test
+  void acceptsAnEmptyClusterOfAnEarlierFormat() {
+    Catalog earlier = Catalog.createInitial(4, 5);
+
+    assertThat(CatalogRestores.isRetained(earlier, 5)).isTrue();
+    assertThat(CatalogRestores.isRetained(earlier, StorageFormat.VERSION)).isTrue();
   }
 
   @Test

@@ -209,7 +209,7 @@ class RevocationsTest {
   private static List<String> listReaders(Catalog catalog) {
     Authorizer authorizer = new Authorizer(catalog);
     return catalog.roles().stream()
-        .filter(role -> authorizer.canReadColumns(role, SALES, List.of(0)))
+        .filter(role -> !role.isBuiltIn() && authorizer.canReadColumns(role, SALES, List.of(0)))
         .map(Role::name)
         .toList();
   }

@@ -10,19 +10,15 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
-import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Securable;
-import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.sql.context.BindContext;
-import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.statement.RoleReference;
 import dev.cohash.sql.system.SystemCatalog;
 import java.util.Collection;
@@ -48,11 +44,7 @@ final class AccessControl {
   /** The views that read something which the current role cannot. */
   private final Set<RelationName> privilegedViews = new HashSet<>();
 
-  /** The views whose own text reads something which not every role can. */
-  private final Set<RelationName> confidentialViews = new HashSet<>();
-
   private final SecurityBarriers barriers = new SecurityBarriers();
-  private boolean isConfidential;
   private Disclosure disclosure = Disclosure.FULL;
 
   /** {@code view} is the permanent view whose text reads {@code relation}, if any. */
@@ -68,10 +60,7 @@ final class AccessControl {
     this.session = session;
     this.systemCatalog = systemCatalog;
     this.isViewDefinition = isViewDefinition;
-    for (Requirement requirement : session.argumentRequirements()) {
-      session.requirementListener().accept(requirement);
-      isConfidential |= !systemCatalog.getAuthorizer().isSatisfied(Role.PUBLIC, requirement);
-    }
+    session.argumentRequirements().forEach(session.requirementListener());
   }
 
   Authorizer getAuthorizer() {
@@ -110,49 +99,13 @@ final class AccessControl {
     checkWrite(new Requirement.OwnerOf(new Securable.OfRelation(name)));
   }
 
-  /** Describes the creation of a relation from the queries that have been bound. */
   CatalogChange.Creator describeCreator() {
-    return new CatalogChange.Creator(getCurrentRole().id(), isConfidential());
-  }
-
-  /**
-   * Returns whether the bound queries read what not every role can. A view over such data may show
-   * each role other rows, which a copy keeps, but another view does not.
-   */
-  boolean isConfidential() {
-    return isConfidential || (!isViewDefinition && !confidentialViews.isEmpty());
-  }
-
-  /** Like {@link #isConfidential()}, for the text of {@code view}, which has been bound. */
-  boolean isConfidential(View view) {
-    return confidentialViews.contains(view.name())
-        || !view.functions().stream()
-            .map(SqlFunction.Signature::name)
-            .allMatch(this::isPublicFunction);
+    return new CatalogChange.Creator(getCurrentRole().id(), false);
   }
 
   /** Checks that the statement's own text may call the function {@code name}. */
   void checkCall(RelationName name) {
     checkWrite(Requirement.createUsage(name.schemaName()));
-    isConfidential = isConfidential || !isPublicFunction(name);
-  }
-
-  /**
-   * Records that a query runs during binding. The final plan then lacks its tables, so nothing else
-   * checks that a pinned version of them was public.
-   */
-  void recordEvaluation(PlanNode plan) {
-    boolean isPinned =
-        !session.settings().getOrDefault("cohash.load_version", "latest").equals("latest");
-    isConfidential =
-        isConfidential
-            || (isPinned
-                && !isViewDefinition
-                && Plans.containsNestedMatch(plan, PlanNode.Scan.class::isInstance));
-  }
-
-  private boolean isPublicFunction(RelationName name) {
-    return getAuthorizer().isSatisfied(Role.PUBLIC, Requirement.createUsage(name.schemaName()));
   }
 
   /** Checks that the text of {@code view}, or else of the statement, may name {@code relation}. */
@@ -209,8 +162,6 @@ final class AccessControl {
    * Returns the {@code plan} of {@code view}, behind a barrier if it may hide rows from the role.
    */
   PlanNode protectView(View view, PlanNode plan) {
-    // A temporary view is part of the statement's own text.
-    isConfidential = isConfidential || (view.name().isTemporary() && isConfidential(view));
     if (!privilegedViews.contains(view.name()) || SecurityBarriers.selectsOnlyColumns(plan)) {
       return plan;
     }
@@ -247,18 +198,11 @@ final class AccessControl {
               ? getCurrentRole()
               : getAuthorizer().getOwner(new Securable.OfRelation(view));
       getAuthorizer().checkRequirement(reader, read.getRequirement());
-      if (!reader.equals(Role.BOOTSTRAP)) {
+      if (reader.id() != Role.BOOTSTRAP.id()) {
         recordRead(read, reader);
       }
     }
-    if (view == null) {
-      isConfidential = isConfidential || !isPublic(read);
-      return;
-    }
-    if (!isPublic(read)) {
-      confidentialViews.add(view);
-    }
-    if (!canRead(getCurrentRole(), read.relation(), read.getRequirement())) {
+    if (view != null && !canRead(getCurrentRole(), read.relation(), read.getRequirement())) {
       privilegedViews.add(view);
     }
   }
@@ -281,18 +225,6 @@ final class AccessControl {
         .findTable(name)
         .map(table -> (long) table.id())
         .or(() -> catalog.findView(name).map(View::id));
-  }
-
-  /** The server's own views, such as cohash.queries, have the rows that their reader may see. */
-  private boolean isPublic(Read read) {
-    if (Schema.isReservedName(read.relation().schemaName())) {
-      for (SystemTable table : session.systemTables()) {
-        if (table.getQualifiedName().equals(read.relation())) {
-          return table.creator() == null ? isViewDefinition : !table.creator().isConfidential();
-        }
-      }
-    }
-    return canRead(Role.PUBLIC, read.relation(), read.getRequirement());
   }
 
   private boolean canReadColumns(Table table, List<Integer> columnIndexes) {

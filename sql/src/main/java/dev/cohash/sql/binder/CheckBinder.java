@@ -204,8 +204,7 @@ record CheckBinder(StatementContext context, Table table) {
               insert.defaults(),
               insert.onConflict(),
               insert.earlierBinding(),
-              insert.readsOnlyReplacedRows(),
-              insert.isConfidential());
+              insert.readsOnlyReplacedRows());
       case Statement.Update update ->
           new Statement.Update(
               update.table(),

@@ -376,8 +376,8 @@ public final class CommandBinder {
     if (create.orReplace()) {
       context.getCatalog().findView(name).ifPresent(existing -> checkReplacement(existing, view));
     }
-    return new AutomaticGrants(context)
-        .bindViewChange(new CatalogChange.CreateView(view, create.orReplace(), creator), creator);
+    return new Statement.ChangeCatalog(
+        "CREATE VIEW", new CatalogChange.CreateView(view, create.orReplace(), creator), List.of());
   }
 
   /** Other views may read the existing columns, so a replacement can only add columns. */

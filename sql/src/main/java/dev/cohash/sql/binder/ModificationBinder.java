@@ -102,8 +102,7 @@ final class ModificationBinder {
             ColumnDefaults.NONE,
             action,
             earlierBinding,
-            readsOnlyReplacedRows,
-            context.getAccess().isConfidential());
+            readsOnlyReplacedRows);
       }
     }
     return new Statement.Insert(
@@ -112,8 +111,7 @@ final class ModificationBinder {
         defaultBinder.evaluateOmittedColumns(table, givenIndexes),
         action,
         null,
-        false,
-        context.getAccess().isConfidential());
+        false);
   }
 
   /** The defaults stay out of the rows, whose digest must not depend on the time of a resend. */

@@ -44,14 +44,12 @@ record PrivilegeBinder(StatementContext context, List<String> notices) {
           SqlState.INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
     }
     Set<Permission> permissions = new LinkedHashSet<>();
-    for (Securable object : resolveTarget(statement.target(), statement.action())) {
+    for (Securable object : resolveTarget(statement.target())) {
       statement.privileges().forEach(item -> permissions.addAll(resolvePermissions(object, item)));
       Limits.GRANT_COUNT.checkCount((long) permissions.size() * granteeIds.size());
     }
     if (!granteeIds.contains(Role.PUBLIC.id())) {
       reportPublicAccess(permissions);
-    } else if (statement.action() == GrantAction.REVOKE) {
-      permissions.forEach(this::checkCommonDefault);
     }
     return List.of(
         new CatalogChange.ChangeAcls(
@@ -63,29 +61,7 @@ record PrivilegeBinder(StatementContext context, List<String> notices) {
                 statement.cascade())));
   }
 
-  /** Revoking a creator's default would have no effect beside the one of all creators. */
-  private void checkCommonDefault(Permission revoked) {
-    if (revoked.object() instanceof Securable.OfDefaults(_, String schemaName, _)
-        && schemaName != null
-        && context
-            .getAccess()
-            .getAuthorizer()
-            .findAcl(new Securable.OfDefaults(Role.PUBLIC.id(), schemaName, false))
-            .stream()
-            .flatMap(acl -> acl.grants().stream())
-            .anyMatch(
-                grant ->
-                    grant.granteeId() == Role.PUBLIC.id()
-                        && grant.privilege() == revoked.privilege())) {
-      context
-          .getAccess()
-          .checkWrite(
-              new Requirement.Superuser(
-                  "revoking the default privilege of all creators in schema " + schemaName));
-    }
-  }
-
-  /** Whoever restricts a relation of the schema public may expect PostgreSQL's defaults. */
+  /** Whoever grants or revokes part of a relation may not know that every role can read it. */
   private void reportPublicAccess(Set<Permission> permissions) {
     permissions.stream()
         .filter(
@@ -106,7 +82,7 @@ record PrivilegeBinder(StatementContext context, List<String> notices) {
                         .formatted(item.object())));
   }
 
-  private List<Securable> resolveTarget(Command.PrivilegeTarget target, GrantAction action) {
+  private List<Securable> resolveTarget(Command.PrivilegeTarget target) {
     RelationResolver resolver = context.getResolver();
     return switch (target) {
       case Command.OnDatabase(String name) -> {
@@ -121,7 +97,7 @@ record PrivilegeBinder(StatementContext context, List<String> notices) {
           names.stream().map(this::resolveRelation).toList();
       case Command.OnAllRelations(List<String> schemaNames) ->
           schemaNames.stream().distinct().flatMap(this::streamRelations).toList();
-      case Command.OnDefaults defaults -> resolveDefaults(defaults, action);
+      case Command.OnDefaults defaults -> resolveDefaults(defaults);
     };
   }
 
@@ -141,8 +117,7 @@ record PrivilegeBinder(StatementContext context, List<String> notices) {
         .map(Securable.OfRelation::new);
   }
 
-  /** What a superuser revokes in a schema is also revoked from the defaults of all creators. */
-  private List<Securable> resolveDefaults(Command.OnDefaults defaults, GrantAction action) {
+  private List<Securable> resolveDefaults(Command.OnDefaults defaults) {
     AccessControl access = context.getAccess();
     if (defaults.isForSchemas() && !defaults.schemaNames().isEmpty()) {
       throw createError(
@@ -152,15 +127,7 @@ record PrivilegeBinder(StatementContext context, List<String> notices) {
     Limits.GRANT_COUNT.checkCount(
         (long) defaults.creators().size() * defaults.schemaNames().size());
     List<Securable> objects = new ArrayList<>();
-    for (String name : defaults.schemaNames()) {
-      context.getCatalog().checkSchema(name);
-      Securable common = new Securable.OfDefaults(Role.PUBLIC.id(), name, false);
-      if (action == GrantAction.REVOKE
-          && access.getAuthorizer().findAcl(common).isPresent()
-          && access.getCurrentRole().isSuperuser()) {
-        objects.add(common);
-      }
-    }
+    defaults.schemaNames().forEach(context.getCatalog()::checkSchema);
     for (Role creator :
         defaults.creators().isEmpty()
             ? List.of(access.getCurrentRole())

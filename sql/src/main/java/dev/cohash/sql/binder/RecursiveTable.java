@@ -305,7 +305,6 @@ final class RecursiveTable implements CommonTable {
   }
 
   private Batch evaluatePlan(PlanNode plan, List<Variable> outputs) {
-    context.getAccess().recordEvaluation(plan);
     Batch result =
         context.evaluatePlan(plan, outputs, Limits.RECURSIVE_ROW_COUNT.getMaximum() + 1L);
     Limits.RECURSIVE_ROW_COUNT.checkCount(result.rowCount());

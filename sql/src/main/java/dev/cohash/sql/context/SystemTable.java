@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows returns rows of boxed values; called when a statement that names the table is bound
  * @param view the query of a temporary view, which replaces {@code rows}
- * @param creator the owner of a temporary relation, and whether any of its rows are confidential
+ * @param creator the owner of a temporary relation
  */
 public record SystemTable(
     String schemaName,

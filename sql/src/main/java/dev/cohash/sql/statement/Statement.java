@@ -55,7 +55,6 @@ public sealed interface Statement {
    *
    * @param readsOnlyReplacedRows whether it merges stored rows with proposed rows that come from no
    *     table
-   * @param isConfidential whether {@code source} reads what not every role can
    */
   record Insert(
       Table table,
@@ -63,12 +62,11 @@ public sealed interface Statement {
       ColumnDefaults defaults,
       ConflictAction onConflict,
       @Nullable WholeRowUpsert earlierBinding,
-      boolean readsOnlyReplacedRows,
-      boolean isConfidential)
+      boolean readsOnlyReplacedRows)
       implements Statement {
     public Insert(
         Table table, QueryPlan source, ColumnDefaults defaults, ConflictAction onConflict) {
-      this(table, source, defaults, onConflict, null, false, true);
+      this(table, source, defaults, onConflict, null, false);
     }
   }
 

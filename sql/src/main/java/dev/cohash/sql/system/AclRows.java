@@ -75,13 +75,13 @@ final class AclRows {
         .toList();
   }
 
-  /** The defaults of all creators are listed as those of the role admin. */
   Stream<Row> describeDefaults() {
     Map<String, Long> schemaOids = catalog.getSchemaOids();
     return Streams.stream(
             Iterables.filter(
                 Lists.transform(catalog.getSession().catalog().acls(), Acl::object),
                 Securable.OfDefaults.class))
+        .filter(defaults -> !defaults.isAutomaticGrant())
         .map(
             defaults ->
                 new Row()

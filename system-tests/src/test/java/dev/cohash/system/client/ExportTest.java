@@ -94,7 +94,9 @@ class ExportTest {
   @Test
   void keepsTheModeOfAToolsRoleWhenAPoolResetsTheSession() throws SQLException {
     try (Connection connection = cluster.openConnection()) {
-      execute(connection, "CREATE ROLE dashboards PASSWORD 'test'");
+      execute(
+          connection,
+          "CREATE ROLE dashboards PASSWORD 'test'; GRANT SELECT ON sales TO dashboards");
       execute(connection, "ALTER ROLE dashboards SET cohash.answer_mode = explicit");
     }
     try (Connection connection =

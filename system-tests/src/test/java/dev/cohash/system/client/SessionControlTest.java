@@ -45,6 +45,7 @@ class SessionControlTest {
     execute(admin, "SET cohash.deadline = '2min'; CREATE TABLE sales (id bigint PRIMARY KEY)");
     execute(admin, "INSERT INTO sales SELECT * FROM generate_series(1, 4000)");
     execute(admin, "CREATE ROLE maria PASSWORD 'test'; CREATE ROLE pablo PASSWORD 'test'");
+    execute(admin, "GRANT SELECT ON sales TO maria, pablo");
     userUrl = cluster.processes().getSqlUrls().get(1).replaceFirst("//.*@", "//maria:test@");
   }
 

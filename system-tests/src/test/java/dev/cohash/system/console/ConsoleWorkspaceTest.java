@@ -31,7 +31,8 @@ class ConsoleWorkspaceTest {
         executeSql(
             cluster,
             "CREATE TABLE numbers AS SELECT * FROM generate_series(1, 1000) n",
-            "CREATE ROLE maria PASSWORD 'secret'");
+            "CREATE ROLE maria PASSWORD 'secret'",
+            "GRANT SELECT ON numbers TO maria");
         page.logIn(cluster.getHttpUrl(), "maria", PASSWORD);
         page.runSql("SET cohash.sample_percent = 50; " + SAMPLED_SQL);
         page.awaitText(".banner.warning", "Approximate");

@@ -303,7 +303,8 @@ class HttpApiTest {
     runSql(
         Map.of(
             "sql",
-            "CREATE ROLE maria PASSWORD 'pässword:1'; " + query.formatted("secret"),
+            "CREATE ROLE maria PASSWORD 'pässword:1'; GRANT SELECT ON sales TO maria; "
+                + query.formatted("secret"),
             "settings",
             settings));
     String token = createToken(encodeCredentials("maria", "pässword:1"));

@@ -84,7 +84,9 @@ class FormatCompatibilityTest {
     extractArchive(archiveName, "backup/", directory);
     extractArchive(archiveName, "expected/", directory);
     try (ProcessCluster cluster =
-            ProcessCluster.start(directory.resolve("restored"), new ClusterSpec(2, 8, 1));
+            new ProcessCluster(
+                LocalCluster.startCluster(
+                    directory.resolve("restored"), new ClusterSpec(2, 8, 1)));
         Connection connection = openExactConnection(cluster)) {
       execute(connection, "RESTORE FROM '%s'".formatted(directory.resolve("backup")));
 
@@ -217,6 +219,25 @@ class FormatCompatibilityTest {
                   connection,
                   "SELECT DISTINCT relacl::text FROM pg_class WHERE relnamespace = 2200 AND relkind <> 'i'"))
           .containsExactly("{admin=arwdDxt/admin,=r/admin}");
+      assertNoAutomaticGrants(cluster, connection);
+    }
+  }
+
+  /** A view loses the grant of its release only if its replacement reads a private table. */
+  private static void assertNoAutomaticGrants(ProcessCluster cluster, Connection reader)
+      throws IOException, SQLException {
+    String grantQuery =
+        "SELECT relname FROM pg_class WHERE relname IN ('notes', 'heavy_tags', 'tag_count') AND has_table_privilege('public', oid, 'SELECT')";
+    assertThat(queryColumn(reader, "TABLE pg_default_acl")).isEmpty();
+    try (Connection admin = cluster.openConnection(0)) {
+      execute(
+          admin,
+          "BEGIN; CREATE TABLE notes (tag text); CREATE VIEW tag_count AS SELECT count(*) FROM tags");
+      execute(admin, "CREATE OR REPLACE VIEW heavy_tags AS SELECT tag FROM tags");
+      assertThat(queryColumn(admin, grantQuery)).containsExactly("heavy_tags");
+      execute(admin, "CREATE OR REPLACE VIEW heavy_tags AS SELECT tag FROM notes");
+      assertThat(queryColumn(admin, grantQuery)).isEmpty();
+      execute(admin, "ROLLBACK");
     }
   }
 

@@ -37,7 +37,7 @@ class RestoredCatalogTest {
       runWithBackup(connection, "RESTORE FROM", "earlier");
       runWithBackup(connection, "RESTORE FROM", "earlier");
       assertSqlState("55000", () -> runWithBackup(connection, "RESTORE FROM", "later"));
-      execute(connection, "REVOKE SELECT ON sales FROM PUBLIC");
+      execute(connection, "GRANT SELECT ON sales TO PUBLIC");
       assertSqlState("55000", () -> runWithBackup(connection, "RESTORE FROM", "earlier"));
     }
   }
