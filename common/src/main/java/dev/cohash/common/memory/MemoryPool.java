@@ -2,6 +2,7 @@ package dev.cohash.common.memory;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ticker;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.Comparator;
@@ -39,11 +40,17 @@ public final class MemoryPool {
   final Set<MemoryAccount> chargedAccounts = new LinkedHashSet<>();
 
   private final long capacityBytes;
+  private final MemoryCache cache;
   private volatile long reservedBytes;
 
   public MemoryPool(long capacityBytes) {
+    this(capacityBytes, Ticker.systemTicker());
+  }
+
+  MemoryPool(long capacityBytes, Ticker ticker) {
     checkArgument(capacityBytes > 0, "capacityBytes is %s", capacityBytes);
     this.capacityBytes = capacityBytes;
+    cache = new MemoryCache(this, ticker);
   }
 
   /** Returns the pool that all queries, results and loads of this process share. */
@@ -58,6 +65,11 @@ public final class MemoryPool {
 
   public long getCapacityBytes() {
     return capacityBytes;
+  }
+
+  /** Returns the cache in this pool, whose bytes count as available. */
+  public MemoryCache getCache() {
+    return cache;
   }
 
   /** Returns the bytes that a spillable account may hold even if the pool is short of memory. */
@@ -94,6 +106,7 @@ public final class MemoryPool {
   void addBytes(long byteCount) {
     synchronized (lock) {
       reservedBytes += byteCount;
+      cache.trimEntries();
     }
   }
 
