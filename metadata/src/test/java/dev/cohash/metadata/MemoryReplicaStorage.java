@@ -61,7 +61,8 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private volatile Runnable applyListener = () -> {};
   private MetadataVersion version = MetadataVersion.NONE;
   private volatile boolean areExportsStalled;
-  private int importCount;
+  private final List<Integer> importedIndexes = new ArrayList<>();
+  private long replicaByteCount;
   private boolean failsNextSync;
   private long writeCount;
 
@@ -73,6 +74,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     copy.loadVersionsByContentId.putAll(loadVersionsByContentId);
     copy.backlogFiles.putAll(backlogFiles);
     copy.version = version;
+    copy.replicaByteCount = replicaByteCount;
     return copy;
   }
 
@@ -147,7 +149,21 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   }
 
   public synchronized int getImportCount() {
-    return importCount;
+    return importedIndexes.size();
+  }
+
+  public synchronized List<Integer> getImportedIndexes() {
+    return List.copyOf(importedIndexes);
+  }
+
+  /** Sets the size that each replica claims to have. */
+  public synchronized void setReplicaByteCount(long byteCount) {
+    replicaByteCount = byteCount;
+  }
+
+  @Override
+  public synchronized long getReplicaByteCount(int partitionIndex) {
+    return replicas.containsKey(partitionIndex) ? replicaByteCount : 0;
   }
 
   public synchronized void stageDeltas(long stagingId, int partitionIndex, List<String> deltas) {
@@ -324,7 +340,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
             replicas.put(partitionIndex, exported.replica());
             loadVersionsByContentId.put(exported.replica().contentId(), exported.loadVersion());
             unsyncedReplicas.remove(partitionIndex);
-            importCount++;
+            importedIndexes.add(partitionIndex);
             writeCount++;
           }
         });

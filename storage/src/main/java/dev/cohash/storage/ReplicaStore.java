@@ -115,6 +115,11 @@ public final class ReplicaStore implements AutoCloseable {
     return replicas.getDurableStates();
   }
 
+  /** Returns the size of the current version of a replica, or 0 if there is none. */
+  public long getReplicaByteCount(int partitionIndex) {
+    return replicas.getCurrent(partitionIndex).getVersion().getByteCount();
+  }
+
   /**
    * Starts a file of deltas for any partitions, owned or not. A batch may be staged again with
    * further partitions, as a substitute or during catch-up.

@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 
 /** The reports that one poll collected after {@code state} was read, by node id. */
 public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> reports) {
-  /** Deltas kept for a replica that is down. Beyond them it copies the whole partition. */
+  /** Deltas kept for a replica that is down. Earlier ones are released, or join a backlog. */
   static final int MAX_DELTA_COUNT_WHILE_DOWN = 32;
 
   /** Deltas kept for a replica that is up, unless it reports a copy that needs more. */

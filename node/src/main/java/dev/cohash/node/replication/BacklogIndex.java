@@ -1,6 +1,7 @@
 package dev.cohash.node.replication;
 
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.Backlog;
 import dev.cohash.rpc.replication.BacklogEntry;
@@ -43,8 +44,12 @@ final class BacklogIndex {
     }
   }
 
-  /** Stores entries of distinct versions, and unites the partitions of a batch that is listed. */
-  synchronized void addEntries(Collection<BacklogEntry> addedEntries) {
+  /**
+   * Stores entries of distinct versions, and unites the partitions of a batch that is listed.
+   * Returns whether anything was new.
+   */
+  @CanIgnoreReturnValue
+  synchronized boolean addEntries(Collection<BacklogEntry> addedEntries) {
     Map<Long, Map<Long, BacklogEntry>> changedFiles = new TreeMap<>();
     for (BacklogEntry added : addedEntries) {
       BacklogEntry known = entries.get(added.loadVersion());
@@ -68,6 +73,7 @@ final class BacklogIndex {
           storage.writeBacklogEntries(fileId, List.copyOf(fileEntries.values()));
           entries.putAll(fileEntries);
         });
+    return !changedFiles.isEmpty();
   }
 
   /** Needs no disk space. An entry stays in a file that has others, and returns at a restart. */

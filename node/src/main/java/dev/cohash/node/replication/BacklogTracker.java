@@ -38,6 +38,8 @@ final class BacklogTracker {
    * @param storedVersions the load version up to which a holder has every entry and delta
    * @param missingDeltas the next deltas that a holder must fetch
    * @param replayDeltas the next deltas that a replica can apply
+   * @param replayCounts how many deltas of a fully listed backlog follow the replica; 0 if none
+   *     applies
    * @param contentVersions the load version of each content id in a backlog that is to be replayed
    * @param entrySourceIds the holders of the backlogs of which this node lacks entries
    */
@@ -46,6 +48,7 @@ final class BacklogTracker {
       Map<Integer, Long> storedVersions,
       ListMultimap<Integer, PendingDelta> missingDeltas,
       ListMultimap<Integer, PendingDelta> replayDeltas,
+      Map<Integer, Integer> replayCounts,
       Map<Integer, Map<Long, Long>> contentVersions,
       Set<Integer> entrySourceIds) {
     /** Creates the status that {@link #compareBacklogs} fills. */
@@ -55,6 +58,7 @@ final class BacklogTracker {
           new TreeMap<>(),
           MultimapBuilder.treeKeys().arrayListValues().build(),
           MultimapBuilder.treeKeys().arrayListValues().build(),
+          new TreeMap<>(),
           new TreeMap<>(),
           new TreeSet<>());
     }
@@ -122,7 +126,7 @@ final class BacklogTracker {
   /**
    * Stores the entries of the next deltas, and finds what is missing.
    *
-   * @param replayIndexes the replicas that need their backlogs, because no peer supplies a copy
+   * @param replayIndexes the replicas that replay their backlogs
    */
   void compareBacklogs(
       Map<Integer, BacklogAssignment> backlogs, Set<Integer> replayIndexes, Status status) {
@@ -261,8 +265,12 @@ final class BacklogTracker {
                               Collectors.toMap(
                                   PendingDelta::previousContentId,
                                   delta -> delta.loadVersion() - 1)));
-              deltas.stream()
-                  .dropWhile(delta -> delta.previousContentId() != contentId)
+              List<PendingDelta> remainingDeltas =
+                  deltas.stream()
+                      .dropWhile(delta -> delta.previousContentId() != contentId)
+                      .toList();
+              status.replayCounts().put(partitionIndex, remainingDeltas.size());
+              remainingDeltas.stream()
                   .limit(MAX_DELTA_COUNT)
                   .forEach(status.replayDeltas().get(partitionIndex)::add);
             },

@@ -6,6 +6,7 @@ import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.BacklogEntry;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReadBacklog;
@@ -48,6 +49,7 @@ final class DeltaFetcher {
 
   private final ReplicationContext context;
   private final Runnable progressListener;
+  private final CatchUpPolicy policy;
   private final Map<Integer, NodeInfo> nodesById;
   private final NavigableMap<Long, Map<Integer, MissingDelta>> missingDeltasByVersion =
       new TreeMap<>();
@@ -58,8 +60,13 @@ final class DeltaFetcher {
   /** Each completes normally, once its source is known to be responsive or unreachable. */
   private final Map<NodeInfo, CompletableFuture<Void>> probes = new HashMap<>();
 
-  /** {@code progressListener} runs whenever further deltas are staged. */
-  DeltaFetcher(ReplicationContext context, NodeAssignment assignment, Runnable progressListener) {
+  /** {@code progressListener} runs whenever further deltas or entries are stored. */
+  DeltaFetcher(
+      ReplicationContext context,
+      NodeAssignment assignment,
+      Runnable progressListener,
+      CatchUpPolicy policy) {
+    this.policy = policy;
     this.context = context;
     this.progressListener = progressListener;
     nodesById = Maps.uniqueIndex(assignment.nodes(), NodeInfo::id);
@@ -102,10 +109,17 @@ final class DeltaFetcher {
               }
               return context
                   .disk()
-                  .runWrite(() -> index.addEntries(page.entries()))
+                  .runWrite(() -> addEntries(index, page.entries()))
                   .thenCompose(
                       _ -> fetchEntryPages(index, source, page.entries().getLast().loadVersion()));
             });
+  }
+
+  /** Reporting known entries would make each pass fetch them again at once. */
+  private void addEntries(BacklogIndex index, List<BacklogEntry> entries) {
+    if (index.addEntries(entries)) {
+      context.getEventLoop().execute(progressListener);
+    }
   }
 
   /** Returns, by partition index, the load version of the first delta that no source supplied. */
@@ -224,10 +238,15 @@ final class DeltaFetcher {
         .transport()
         .sendRequest(source.getAddress(), request, PAGE_TIMEOUT)
         .thenCompose(
-            page ->
-                context
-                    .disk()
-                    .runWrite(() -> page.deltas().forEach(writer::appendPart))
-                    .thenCompose(_ -> fetchPages(source, page.remainder(), writer)));
+            page -> {
+              page.deltas()
+                  .forEach(
+                      delta ->
+                          policy.recordFetchedBytes(delta.partitionIndex(), delta.bytes().length));
+              return context
+                  .disk()
+                  .runWrite(() -> page.deltas().forEach(writer::appendPart))
+                  .thenCompose(_ -> fetchPages(source, page.remainder(), writer));
+            });
   }
 }

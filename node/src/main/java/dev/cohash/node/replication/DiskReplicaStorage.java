@@ -97,6 +97,11 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   }
 
   @Override
+  public long getReplicaByteCount(int partitionIndex) {
+    return store.getReplicaByteCount(partitionIndex);
+  }
+
+  @Override
   public void syncReplicas() {
     store.syncReplicas();
   }

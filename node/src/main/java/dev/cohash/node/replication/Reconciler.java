@@ -3,6 +3,7 @@ package dev.cohash.node.replication;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
@@ -46,9 +47,6 @@ final class Reconciler {
   /** A replica that no peer can supply replays its backlog for this long, and then asks again. */
   private static final Duration REPLAY_DURATION = Duration.ofSeconds(10);
 
-  /** A replica that has missed more batches is copied whole, if a peer can supply it. */
-  private static final int MAX_FETCHED_DELTA_COUNT = 32;
-
   private final ReplicationContext context;
   private final long processId;
   private final EventLoop eventLoop;
@@ -60,8 +58,12 @@ final class Reconciler {
   private final ReplicaRetirement retirement;
   private final BacklogIndex backlogIndex;
   private final BacklogTracker backlogTracker;
+  private final CatchUpPolicy policy;
   private final Set<Integer> failedIndexes = new HashSet<>();
+
+  /** The replicas that replay their backlogs because no peer supplies a copy. */
   private final Set<Integer> replayIndexes = new HashSet<>();
+
   private NodeAssignment assignment;
 
   /** Set by the disk thread, so that it does not wait for the rest of a slow pass. */
@@ -99,6 +101,7 @@ final class Reconciler {
     backlogTracker = new BacklogTracker(context.nodeId(), context.storage(), backlogIndex);
     this.refreshRequester = refreshRequester;
     eventLoop = context.getEventLoop();
+    policy = new CatchUpPolicy(context.storage(), eventLoop);
     storedVersion = context.storage().readVersion();
     assignment = NodeAssignment.createEmpty(storedVersion);
     pass = new CoalescedTask<>(() -> runPass().exceptionally(Reconciler::logFailure));
@@ -262,7 +265,8 @@ final class Reconciler {
     AssignmentApplier applier =
         new AssignmentApplier(context.storage(), backlogIndex, passAssignment);
     Map<Integer, BacklogAssignment> backlogs = passAssignment.copies().backlogs();
-    Set<Integer> passReplayIndexes = Set.copyOf(replayIndexes);
+    Set<Integer> passReplayIndexes =
+        Set.copyOf(Sets.union(replayIndexes, policy.getBacklogIndexes()));
     BacklogTracker.Status status = new BacklogTracker.Status(backlogs);
     return context
         .disk()
@@ -299,14 +303,28 @@ final class Reconciler {
             (_, failure) -> {
               if (failure == null) {
                 backlogStatus = status;
+                Map<Integer, Long> previousContentIds = durableContentIds;
                 durableContentIds = new HashMap<>(context.storage().getContentIds());
                 durableContentIds.keySet().removeAll(copyingIndexes);
                 startCatchUp(passAssignment, passContentIds, copyingIndexes);
+                continueReplays(passReplayIndexes, previousContentIds);
               } else {
                 LOGGER.warn("Cannot apply {}: {}", version, failure.toString());
               }
               return null;
             });
+  }
+
+  /** Only a pass lists the next deltas of a backlog, so one follows whenever a replay advances. */
+  private void continueReplays(
+      Set<Integer> passReplayIndexes, Map<Integer, Long> previousContentIds) {
+    if (!passReplayIndexes.containsAll(policy.getBacklogIndexes())
+        || passReplayIndexes.stream()
+            .anyMatch(
+                index ->
+                    !Objects.equals(previousContentIds.get(index), durableContentIds.get(index)))) {
+      pass.requestRun();
+    }
   }
 
   private void recordFailedApply(int partitionIndex) {
@@ -336,10 +354,16 @@ final class Reconciler {
             .collect(Collectors.toSet());
     copier.retainCopiedIndexes(Sets.union(laggingIndexes, skippedIndexes));
     backupSource.retainFailures(Sets.union(laggingIndexes, skippedIndexes));
+    CopyAssignment copies = passAssignment.copies();
+    policy.retainReplicas(laggingIndexes);
+    for (ReplicaProgress progress : laggingReplicas) {
+      int index = progress.getPartitionIndex();
+      policy.reviewBacklog(
+          index, progress.needsCopy() && copies.backlogs().containsKey(index), backlogStatus);
+    }
     ListMultimap<Integer, PendingDelta> heldDeltas = findMissingHeldDeltas(passAssignment);
     heldDeltas.putAll(backlogStatus.missingDeltas());
-    heldDeltas.putAll(backlogStatus.replayDeltas());
-    CopyAssignment copies = passAssignment.copies();
+    heldDeltas.putAll(Multimaps.filterKeys(backlogStatus.replayDeltas(), this::isReplaying));
     if (laggingReplicas.isEmpty()
         && heldDeltas.isEmpty()
         && backlogStatus.entrySourceIds().isEmpty()
@@ -369,7 +393,7 @@ final class Reconciler {
             .map(ReplicaProgress::replica)
             .toList());
     if (fetch.isDone()) {
-      DeltaFetcher fetcher = new DeltaFetcher(context, passAssignment, pass::requestRun);
+      DeltaFetcher fetcher = new DeltaFetcher(context, passAssignment, pass::requestRun, policy);
       for (ReplicaProgress progress : laggingReplicas) {
         if (!prefersCopy(progress) || !copier.hasSource(progress.replica())) {
           fetcher.addDeltas(
@@ -411,18 +435,20 @@ final class Reconciler {
   }
 
   private boolean isReplaying(int partitionIndex) {
-    return backlogStatus.replayDeltas().containsKey(partitionIndex);
+    return policy.getBacklogIndexes().contains(partitionIndex)
+        || (replayIndexes.contains(partitionIndex)
+            && backlogStatus.replayDeltas().containsKey(partitionIndex));
   }
 
-  /** A copy is not repeated, since a long one may itself outlast that many batches. */
+  /** A copy is not repeated, since a long one may itself outlast many batches. */
   private boolean prefersCopy(ReplicaProgress progress) {
     int index = progress.getPartitionIndex();
     return !copier.wasCopied(index)
-        && progress.remainingDeltas().stream()
-            .filter(delta -> context.storage().getDeltaCount(delta.stagingId(), index) == 0)
-            .skip(MAX_FETCHED_DELTA_COUNT)
-            .findAny()
-            .isPresent();
+        && !policy.isReplayCheaper(
+            index,
+            progress.remainingDeltas().stream()
+                .filter(delta -> context.storage().getDeltaCount(delta.stagingId(), index) == 0)
+                .count());
   }
 
   private void scheduleRetry() {

@@ -47,6 +47,9 @@ public interface ReplicaStorage {
   /** Returns the durable content id of each replica that is not empty. Does not block. */
   Map<Integer, Long> getContentIds();
 
+  /** Returns the stored size of a replica, or 0 if there is none. Does not block. */
+  long getReplicaByteCount(int partitionIndex);
+
   /**
    * Applies a batch's staged deltas without syncing, and returns the outcome by partition index.
    * Queries see the result at once. Skips the rows of tables for whose id {@code isTableDropped}

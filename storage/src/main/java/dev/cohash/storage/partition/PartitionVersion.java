@@ -56,6 +56,10 @@ public record PartitionVersion(
     return extents;
   }
 
+  public long getByteCount() {
+    return listExtents().stream().mapToLong(Extent::length).sum();
+  }
+
   public PartitionVersion replaceExtents(UnaryOperator<Extent> replacement) {
     Map<Integer, List<Extent>> newDeletions = new TreeMap<>(deletions);
     newDeletions.replaceAll((_, sets) -> sets.stream().map(replacement).toList());

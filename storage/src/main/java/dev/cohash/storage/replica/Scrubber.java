@@ -1,7 +1,6 @@
 package dev.cohash.storage.replica;
 
 import dev.cohash.storage.file.CorruptDataException;
-import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.Comparator;
 import java.util.List;
@@ -40,8 +39,7 @@ public final class Scrubber {
         return;
       }
       scrubReplica(snapshot);
-      creditByteCount -=
-          snapshot.getVersion().listExtents().stream().mapToLong(Extent::length).sum();
+      creditByteCount -= snapshot.getVersion().getByteCount();
       nextPartitionIndex = snapshot.getPartitionIndex() + 1;
     }
     nextPartitionIndex = Integer.MIN_VALUE;
