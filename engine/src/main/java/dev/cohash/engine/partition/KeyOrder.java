@@ -38,31 +38,34 @@ record KeyOrder(List<SortKey> sortKeys) {
     return 0;
   }
 
-  /** Returns {@link #compareRows} for two batches, which is faster if their keys are longs. */
+  /**
+   * Returns {@link #compareRows} for two batches, which is faster if their first keys are longs.
+   */
   IntBinaryOperator bindBatches(Batch left, Batch right) {
     long[][] leftValues = new long[sortKeys.size()][];
     long[][] rightValues = new long[sortKeys.size()][];
     int[] signs = new int[sortKeys.size()];
-    for (int index = 0; index < signs.length; index++) {
-      if (!(left.columns().get(index) instanceof LongVector leftLongs
-          && right.columns().get(index) instanceof LongVector rightLongs
-          && leftLongs.nulls() == null
-          && rightLongs.nulls() == null)) {
-        return (leftRow, rightRow) -> compareRows(left, leftRow, right, rightRow);
-      }
-      leftValues[index] = leftLongs.values();
-      rightValues[index] = rightLongs.values();
-      signs[index] = sortKeys.get(index).descending() ? -1 : 1;
+    int count = 0;
+    while (count < signs.length
+        && left.columns().get(count) instanceof LongVector leftLongs
+        && right.columns().get(count) instanceof LongVector rightLongs
+        && leftLongs.nulls() == null
+        && rightLongs.nulls() == null) {
+      leftValues[count] = leftLongs.values();
+      rightValues[count] = rightLongs.values();
+      signs[count] = sortKeys.get(count).descending() ? -1 : 1;
+      count++;
     }
+    int longKeyCount = count;
     return (leftRow, rightRow) -> {
-      int order = 0;
-      for (int index = 0; order == 0 && index < signs.length; index++) {
-        order =
-            signs[index]
-                * Integer.signum(
-                    Long.compare(leftValues[index][leftRow], rightValues[index][rightRow]));
+      for (int index = 0; index < longKeyCount; index++) {
+        long leftValue = leftValues[index][leftRow];
+        long rightValue = rightValues[index][rightRow];
+        if (leftValue != rightValue) {
+          return leftValue < rightValue ? -signs[index] : signs[index];
+        }
       }
-      return order;
+      return longKeyCount == signs.length ? 0 : compareRows(left, leftRow, right, rightRow);
     };
   }
 

@@ -18,13 +18,14 @@ import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts its input and keeps at most a limit of rows. With a limit, the buffer is truncated whenever
- * it has doubled, and input rows whose first key is past the last retained row are discarded before
- * their other columns are read.
+ * it has doubled, and input rows whose leading keys are past the last retained row are discarded
+ * before their other columns are read.
  */
 public final class Sort {
   private final Operator input;
@@ -38,8 +39,8 @@ public final class Sort {
   private RowAppender buffer;
   private RowAppender spareBuffer;
 
-  /** The first key of the rows that the last truncation retained. */
-  private @Nullable Vector retainedKeys;
+  /** The rows that the last truncation retained. */
+  private @Nullable Batch retainedRows;
 
   /** {@code rowLimit} is positive, and {@code Long.MAX_VALUE} for no limit. */
   public Sort(
@@ -62,16 +63,15 @@ public final class Sort {
   /** Consumes the input, and returns the result, valid until the next call. */
   public Batch computeRows() {
     buffer.clearRows();
-    retainedKeys = null;
+    retainedRows = null;
     input.openCursor();
     for (int rowCount = input.nextChunk(); rowCount > 0; rowCount = input.nextChunk()) {
-      int candidateCount = retainedKeys == null ? rowCount : discardRows(retainedKeys, rowCount);
+      int candidateCount = retainedRows == null ? rowCount : discardRows(retainedRows, rowCount);
       if (candidateCount > 0) {
         buffer.appendRows(input, candidateCount);
       }
       if (buffer.getRowCount() >= CHUNK_SIZE && buffer.getRowCount() / 2 >= rowLimit) {
-        Batch retained = sortBuffer();
-        retainedKeys = keys.isEmpty() ? null : retained.columns().get(keyColumnIndexes[0]);
+        retainedRows = sortBuffer();
       }
     }
     return sortBuffer();
@@ -100,21 +100,39 @@ public final class Sort {
   }
 
   /** Shrinks the input chunk to the rows that may precede the last retained row. */
-  private int discardRows(Vector retainedKeys, int rowCount) {
+  private int discardRows(Batch retained, int chunkRowCount) {
     int lastRow = (int) rowLimit - 1;
-    if (retainedKeys.isNull(lastRow)) {
-      return rowCount;
+    int rowCount = chunkRowCount;
+    for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+      Vector retainedKeys = retained.columns().get(keyColumnIndexes[keyIndex]);
+      Vector candidates = input.getColumn(keyColumnIndexes[keyIndex]);
+      SortKey key = keys.get(keyIndex);
+      if (retainedKeys.isNull(lastRow) || (candidates.nulls() != null && key.nullsFirst())) {
+        return rowCount;
+      }
+      int selectedCount = selectCandidates(candidates, rowCount, retainedKeys, key.descending());
+      if (selectedCount == 0) {
+        return 0;
+      }
+      if (selectedCount < rowCount) {
+        input.retainRows(rows, selectedCount);
+        rowCount = selectedCount;
+      }
+      // The next key decides only if all remaining rows tie with the last retained one.
+      if (!(retainedKeys instanceof LongVector thresholds
+          && input.getColumn(keyColumnIndexes[keyIndex]) instanceof LongVector remaining
+          && areAllEqual(remaining, rowCount, thresholds.values()[lastRow]))) {
+        return rowCount;
+      }
     }
-    Vector candidates = input.getColumn(keyColumnIndexes[0]);
-    SortKey key = keys.getFirst();
-    int selectedCount = rowCount;
-    if (candidates.nulls() == null || !key.nullsFirst()) {
-      selectedCount = selectCandidates(candidates, rowCount, retainedKeys, key.descending());
-    }
-    if (selectedCount > 0 && selectedCount < rowCount) {
-      input.retainRows(rows, selectedCount);
-    }
-    return selectedCount;
+    return rowCount;
+  }
+
+  private static boolean areAllEqual(LongVector column, int rowCount, long expected) {
+    long[] values = column.values();
+    return column.nulls() == null
+        && values[0] == expected
+        && Arrays.equals(values, 0, rowCount - 1, values, 1, rowCount);
   }
 
   /** A NULL row is selected or not by its arbitrary value. Only numbers discard any rows. */
