@@ -33,7 +33,7 @@ public final class SplitDivision {
   private final int dividendScale;
   private final int divisorScale;
 
-  private int[] retainedRows = {};
+  private final NonNullRows retainedRows = new NonNullRows();
   private long[] signedDividends = {};
   private long[] signedDivisors = {};
   private double[] remainders = {};
@@ -65,28 +65,17 @@ public final class SplitDivision {
     reserveRows(rowCount);
     results.reserveRows(rowCount);
     Kernels kernels = Kernels.getCurrent();
-    kernels.packField(dividends.values(), dividends.nulls(), 0, 0, 0, 0, rowCount, signedDividends);
-    kernels.packField(divisors.values(), divisors.nulls(), 0, 0, 0, 0, rowCount, signedDivisors);
-    boolean[] nulls = divisors.nulls() == null ? dividends.nulls() : divisors.nulls();
-    if (nulls == null) {
+    if (dividends.nulls() == null && divisors.nulls() == null) {
+      System.arraycopy(dividends.values(), 0, signedDividends, 0, rowCount);
+      System.arraycopy(divisors.values(), 0, signedDivisors, 0, rowCount);
       return divideOperands(rowCount, results);
     }
-    int count = removeNullRows(nulls, rowCount);
+    int count = retainedRows.selectRows(dividends.nulls(), divisors.nulls(), rowCount);
+    kernels.gatherLongs(dividends.values(), retainedRows.getRows(), count, signedDividends);
+    kernels.gatherLongs(divisors.values(), retainedRows.getRows(), count, signedDivisors);
     boolean fits = divideOperands(count, results);
-    results.scatterRows(retainedRows, count);
+    results.scatterRows(retainedRows.getRows(), count);
     return fits;
-  }
-
-  /** Moves the other rows' operands to the front, and returns their count. */
-  private int removeNullRows(boolean[] nulls, int rowCount) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      retainedRows[count] = row;
-      signedDividends[count] = signedDividends[row];
-      signedDivisors[count] = signedDivisors[row];
-      count += nulls[row] ? 0 : 1;
-    }
-    return count;
   }
 
   private boolean divideOperands(int rowCount, SplitDecimals results) {
@@ -105,7 +94,6 @@ public final class SplitDivision {
 
   private void reserveRows(int rowCount) {
     if (remainders.length < rowCount) {
-      retainedRows = new int[rowCount];
       signedDividends = new long[rowCount];
       signedDivisors = new long[rowCount];
       remainders = new double[rowCount];

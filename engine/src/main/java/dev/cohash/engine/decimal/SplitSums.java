@@ -35,6 +35,7 @@ public final class SplitSums {
 
   private final ExecutionLimits limits;
   private final Map<Integer, BigDecimal> boxedSums = new HashMap<>();
+  private final NonNullRows nonNullRows = new NonNullRows();
   private long[] words = {};
   private int groupCount;
 
@@ -56,25 +57,23 @@ public final class SplitSums {
   public void addRows(ObjectVector values, int[] groups, int rowCount, int totalCount) {
     groupCount = Math.max(groupCount, totalCount);
     words = limits.growArray(words, (long) groupCount * WORD_COUNT);
-    boolean[] nulls = values.nulls();
+    int count = nonNullRows.selectRows(values.nulls(), null, rowCount);
+    int[] rows = nonNullRows.getRows();
     switch (requireNonNull(values.findUnboxed())) {
       case SplitProducts(SplitDecimals left, SplitDecimals right) -> {
-        for (int row = 0; row < rowCount; row++) {
-          if (nulls == null || !nulls[row]) {
-            addProduct(groups[row], left, right, row);
-          }
+        for (int index = 0; index < count; index++) {
+          addProduct(groups[rows[index]], left, right, rows[index]);
         }
       }
       case ObjectVector.Unboxed unboxed -> {
         SplitDecimals terms = (SplitDecimals) unboxed;
-        for (int row = 0; row < rowCount; row++) {
-          if (nulls == null || !nulls[row]) {
-            int start = groups[row] * WORD_COUNT;
-            words[start] += terms.wholes[row];
-            words[start + 2] += terms.highs[row];
-            words[start + 4] += terms.lows[row];
-            countRow(groups[row], terms.scales[row]);
-          }
+        for (int index = 0; index < count; index++) {
+          int row = rows[index];
+          int start = groups[row] * WORD_COUNT;
+          words[start] += terms.wholes[row];
+          words[start + 2] += terms.highs[row];
+          words[start + 4] += terms.lows[row];
+          countRow(groups[row], terms.scales[row]);
         }
       }
     }
