@@ -126,10 +126,8 @@ final class OperatorCompiler {
       case PlanNode.Aggregate aggregate -> compileAggregate(aggregate);
       case PlanNode.Expand expand -> new ExpandOperator(compilePlan(expand.input()), expand);
       case PlanNode.Window window ->
-          new BatchOperator(
-              Layouts.getTypes(node.getOutputs()),
-              new Window(compilePlan(window.input()), window, limits)::computeRows,
-              limits);
+          new Window(
+              compilePlan(window.input()), window, !(scope instanceof Scope.Execution), limits);
       case PlanNode.Sort sort -> compileSort(sort, Long.MAX_VALUE);
       case PlanNode.Limit limit -> {
         long count = limit.count() == null ? Long.MAX_VALUE : Math.max(1, limit.count());

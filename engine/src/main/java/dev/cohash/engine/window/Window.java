@@ -7,83 +7,67 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
-import dev.cohash.engine.column.RowAppender;
-import dev.cohash.engine.group.GroupTable;
 import dev.cohash.engine.operator.BatchOperator;
+import dev.cohash.engine.operator.ForwardingOperator;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
-import dev.cohash.engine.operator.ProjectOperator;
 import dev.cohash.engine.sort.RowSorter;
 import dev.cohash.engine.sort.SortColumn;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the partitions of its input, sorts the rows within each, and computes a column per call.
- * Partitions are output in order of first appearance. A column is put in order only when it is
- * read.
+ * Buffers its input, links the rows of each partition, and computes a column per call. If the calls
+ * need only links and the rows arrive nearly in order, no row moves ({@link LinkedOutput}).
+ * Otherwise the rows are sorted, with the partitions in order of first appearance, and a column is
+ * put in order only when it is read. See journal/windows.md.
  */
-public final class Window {
-  /** The estimated size of the runs and frames of a row, and of each of its results. */
+public final class Window extends ForwardingOperator {
+  /** The estimated size of the runs and frames of a sorted row, and of each of its results. */
   private static final int BYTES_PER_ROW = 16;
 
   private final PlanNode.Window window;
-
-  private final int inputColumnCount;
-  private final List<Expression> expressions;
-  private final Operator arguments;
-
-  /** The {@link #expressions} in {@link #buffer}. The others are read from the partitions' keys. */
-  private final List<Expression> bufferedExpressions;
-
-  private final ColumnSource bufferedArguments;
-  private final RowAppender buffer;
-  private final ColumnSource partitionKeys;
-  private final GroupTable partitionTable;
+  private final ExecutionLimits limits;
+  private final WindowInput input;
+  private final PartitionLinker linker;
+  private final RowLinks links;
+  private final @Nullable Operator linkedOutput;
+  private final Operator sortedOutput;
   private final RowSorter sorter;
   private final List<ResultBuffers> resultBuffers;
-  private final GatheredColumns sortedBuffer;
-  private final GatheredColumns sortedPartitionKeys;
-  private final ExecutionLimits limits;
-  private int[] partitionsByRow = {};
-  private int[] partitionsByPosition = {};
+  private final GatheredColumns sortedColumns;
+  private Operator output;
   private int reservedRowCount;
 
-  public Window(Operator input, PlanNode.Window window, ExecutionLimits limits) {
+  /** How many inputs in a row were sorted. */
+  private long sortCount;
+
+  /** Unless {@code allowsAnyOrder}, the output is sorted by the window's keys. */
+  public Window(
+      Operator source, PlanNode.Window window, boolean allowsAnyOrder, ExecutionLimits limits) {
     this.window = window;
     this.limits = limits;
-    List<Variable> layout = window.input().getOutputs();
-
-    inputColumnCount = layout.size();
-    expressions = listStoredExpressions(window);
-
-    arguments = new ProjectOperator(input, layout, expressions);
-    bufferedExpressions =
-        expressions.stream().filter(expression -> !isOnlyPartitionKey(window, expression)).toList();
-    bufferedArguments =
-        arguments.selectColumns(
-            bufferedExpressions.stream().mapToInt(expressions::indexOf).toArray());
-    buffer = new RowAppender(Layouts.getTypes(bufferedExpressions), limits);
-    partitionKeys = arguments.selectColumns(Layouts.getColumnIndexes(window.partitionBy(), layout));
-    partitionTable = GroupTable.createTable(Layouts.getTypes(window.partitionBy()), limits);
+    input = new WindowInput(source, window, limits);
+    linker = new PartitionLinker(limits);
+    links =
+        new RowLinks(
+            window.calls().stream()
+                .anyMatch(call -> call.function() == WindowCall.Function.ROW_NUMBER),
+            limits);
+    linkedOutput =
+        allowsAnyOrder && window.calls().stream().allMatch(LinkedOutput::supportsCall)
+            ? new LinkedOutput(window, input, links, limits)
+            : null;
     sorter = new RowSorter(limits);
     resultBuffers = window.calls().stream().map(_ -> new ResultBuffers()).toList();
-    sortedBuffer = new GatheredColumns(Layouts.getTypes(bufferedExpressions));
-    sortedPartitionKeys = new GatheredColumns(Layouts.getTypes(window.partitionBy()));
-  }
-
-  /** Equal integers are identical, so the key of a partition is that of each of its rows. */
-  private static boolean isOnlyPartitionKey(PlanNode.Window window, Expression expression) {
-    return expression instanceof Variable variable
-        && variable.type().kind().isInteger()
-        && window.partitionBy().contains(variable)
-        && window.getSortKeys().stream().noneMatch(key -> key.variable().equals(variable));
+    sortedColumns = new GatheredColumns(Layouts.getTypes(input.getExpressions()));
+    sortedOutput =
+        new BatchOperator(Layouts.getTypes(window.getOutputs()), this::computeSortedRows, limits);
+    output = sortedOutput;
   }
 
   /** Returns the input columns of {@code window}, and then its other non-constant expressions. */
@@ -97,40 +81,54 @@ public final class Window {
     return expressions;
   }
 
-  /** Returns the input rows with the results of the calls, valid until the next call. */
-  public BatchOperator.Rows computeRows() {
-    Batch unsorted = collectRows();
-    int rowCount = unsorted.rowCount();
+  @Override
+  public void openCursor() {
+    input.collectRows();
+    // The buckets of a table resemble each other, so failed attempts back off exponentially.
+    if (linkedOutput != null
+        && Long.bitCount(sortCount) <= 1
+        && links.sortLinks(linkPartitions(), input.getRowCount(), input.computeSortDigits())) {
+      output = linkedOutput;
+      sortCount = 0;
+    } else {
+      output = sortedOutput;
+      sortCount++;
+    }
+    output.openCursor();
+  }
+
+  @Override
+  public int nextChunk() {
+    return output.nextChunk();
+  }
+
+  @Override
+  protected Operator getDelegate() {
+    return output;
+  }
+
+  private int[] linkPartitions() {
+    return linker.linkRows(input.computePartitionDigits().getDigits(), input.getRowCount());
+  }
+
+  private BatchOperator.Rows computeSortedRows() {
+    int rowCount = input.getRowCount();
     if (rowCount == 0) {
-      return new BatchOperator.Rows(this::getSortedColumn, 0);
+      return new BatchOperator.Rows(input, 0);
     }
     if (rowCount > reservedRowCount) {
       limits.reserveBytes(
           (long) (rowCount - reservedRowCount)
-              * ((long) Long.BYTES * expressions.size()
+              * ((long) Long.BYTES * input.getExpressions().size()
                   + BYTES_PER_ROW * (1L + window.calls().size())));
       reservedRowCount = rowCount;
     }
-    List<SortColumn> keys =
-        window.getSortKeys().stream()
-            .map(
-                key ->
-                    SortColumn.createForKey(
-                        unsorted.columns().get(bufferedExpressions.indexOf(key.variable())), key))
-            .toList();
-    int[] starts = new int[partitionTable.getGroupCount() + 1];
-    int[] order = sorter.sortGroups(partitionsByRow, starts, keys, rowCount);
-    sortedBuffer.bindRows(unsorted.columns()::get, order, rowCount);
-    partitionsByPosition = limits.growArray(partitionsByPosition, rowCount);
-    Runs partitions = Runs.fromStarts(starts, partitionsByPosition);
-    Supplier<Batch> keysByPartition = Suppliers.memoize(partitionTable::getKeys);
-    sortedPartitionKeys.bindRows(
-        index -> keysByPartition.get().columns().get(index), partitionsByPosition, rowCount);
+    Runs partitions = sortRows(rowCount);
     WindowRows rows =
         new WindowRows(
-            this::getSortedColumn,
+            sortedColumns,
             rowCount,
-            expressions,
+            input.getExpressions(),
             window.orderBy(),
             partitions,
             Suppliers.memoize(() -> findPeers(partitions, rowCount)));
@@ -140,40 +138,34 @@ public final class Window {
       results.add(
           new WindowFunctions(rows, call, resultBuffers.get(results.size())).computeColumn());
     }
+    int inputColumnCount = window.input().getOutputs().size();
     return new BatchOperator.Rows(
         index ->
             index < inputColumnCount
-                ? getSortedColumn(index)
+                ? sortedColumns.getColumn(index)
                 : results.get(index - inputColumnCount),
         rowCount);
   }
 
-  private Vector getSortedColumn(int expressionIndex) {
-    Expression expression = expressions.get(expressionIndex);
-    int bufferIndex = bufferedExpressions.indexOf(expression);
-    return bufferIndex >= 0
-        ? sortedBuffer.getColumn(bufferIndex)
-        : sortedPartitionKeys.getColumn(window.partitionBy().indexOf((Variable) expression));
-  }
-
-  /** Buffers the input, and fills {@link #partitionsByRow}. */
-  private Batch collectRows() {
-    buffer.clearRows();
-    partitionTable.clearGroups();
-    arguments.openCursor();
-    for (int rowCount = arguments.nextChunk(); rowCount > 0; rowCount = arguments.nextChunk()) {
-      int[] partitions = partitionTable.insertKeys(partitionKeys, rowCount).getRowGroups();
-      partitionsByRow = limits.growArray(partitionsByRow, (long) buffer.getRowCount() + rowCount);
-      System.arraycopy(partitions, 0, partitionsByRow, buffer.getRowCount(), rowCount);
-      buffer.appendRows(bufferedArguments, rowCount);
-    }
-    return buffer.getBatch();
+  /** Binds {@link #sortedColumns}, and returns its partitions. */
+  private Runs sortRows(int rowCount) {
+    List<SortColumn> keys =
+        window.getSortKeys().stream()
+            .map(
+                key ->
+                    SortColumn.createForKey(input.getBuffer(key.variable()).getOrderCodes(), key))
+            .toList();
+    int[] partitionsByRow = linkPartitions();
+    int[] starts = new int[PartitionLinker.numberKeys(partitionsByRow, rowCount) + 1];
+    sortedColumns.bindRows(
+        input, sorter.sortGroups(partitionsByRow, starts, keys, rowCount), rowCount);
+    return Runs.fromStarts(starts, partitionsByRow);
   }
 
   private Runs findPeers(Runs partitions, int rowCount) {
     return partitions.divideRuns(
         window.orderBy().stream()
-            .map(key -> getSortedColumn(expressions.indexOf(key.variable())))
+            .map(key -> sortedColumns.getColumn(input.getExpressions().indexOf(key.variable())))
             .toList(),
         rowCount);
   }
