@@ -8,4 +8,6 @@ public enum AnswerMode {
   EXACT,
   /** As {@link #EXACT}, unless the query selects {@code cohash_answer()}. */
   EXPLICIT,
+  /** As {@link #EXACT}, with the columns of {@link #BEST_EFFORT}. Only exports use it. */
+  LABELED_EXACT,
 }

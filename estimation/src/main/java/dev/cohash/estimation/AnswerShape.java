@@ -42,7 +42,7 @@ public record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApprox
               new ResultColumn(column.name(), outputs.get(index).type()), column.role(), index));
     }
     boolean allowsBounds = plan.disclosure() != Disclosure.RESULT_ONLY;
-    if (mode != AnswerMode.BEST_EFFORT || !plan.readsUserTable()) {
+    if (mode == AnswerMode.EXACT || mode == AnswerMode.EXPLICIT || !plan.readsUserTable()) {
       boolean selectsLabel =
           columns.stream().anyMatch(column -> column.role() == ColumnRole.ANSWER);
       return new AnswerShape(columns, mode == AnswerMode.EXPLICIT && selectsLabel && allowsBounds);
@@ -60,7 +60,7 @@ public record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApprox
         appendColumn(columns, "", role.getLabelType(), role, -1);
       }
     }
-    return new AnswerShape(columns, allowsBounds);
+    return new AnswerShape(columns, mode == AnswerMode.BEST_EFFORT && allowsBounds);
   }
 
   /** Returns the kind of each of the query's own columns. */

@@ -62,19 +62,45 @@ final class ResultPrinter {
     }
   }
 
-  void printResult(TextResult result, Duration elapsedTime) throws IOException {
+  boolean isExport() {
+    return format.isExport();
+  }
+
+  /** Prints the rows of a result from {@code firstRowIndex} on. Each page is a table of its own. */
+  void printPage(TextResult page, long firstRowIndex) throws IOException {
+    boolean isFirst = firstRowIndex == 0;
     switch (format) {
-      case COMPACT -> printCompactTable(CompactTable.fromResult(result));
-      case FULL -> printTable(result.columns(), result.rows());
-      case CSV -> printCsv(result, UnaryOperator.identity());
+      case COMPACT -> printCompactTable(CompactTable.fromPage(page, firstRowIndex));
+      case FULL -> printTable(page.columns(), page.rows());
+      case CSV -> printCsv(page, isFirst, UnaryOperator.identity());
       case SPREADSHEET -> {
-        output.print(SpreadsheetText.BYTE_ORDER_MARK);
-        printCsv(result, SpreadsheetText::escapeFormula);
+        if (isFirst) {
+          output.print(SpreadsheetText.BYTE_ORDER_MARK);
+        }
+        printCsv(page, isFirst, SpreadsheetText::escapeFormula);
       }
     }
     flushOutput();
-    PrintWriter footerOutput = format.isExport() ? errorOutput : output;
-    Label label = result.label();
+  }
+
+  /** Prints the data of COPY TO as it is. */
+  void printData(String data) throws IOException {
+    output.print(data);
+    flushOutput();
+  }
+
+  void printFooter(@Nullable Label label, long rowCount, Duration elapsedTime) throws IOException {
+    printFooter(format.isExport() ? errorOutput : output, label, rowCount, elapsedTime);
+  }
+
+  void printCopyFooter(@Nullable Label label, long rowCount, Duration elapsedTime)
+      throws IOException {
+    printFooter(errorOutput, label, rowCount, elapsedTime);
+  }
+
+  private void printFooter(
+      PrintWriter footerOutput, @Nullable Label label, long rowCount, Duration elapsedTime)
+      throws IOException {
     footerOutput.printf(
         Locale.ROOT,
         "%s%s · %,d ms%n",
@@ -82,7 +108,7 @@ final class ResultPrinter {
             ? ""
             : "%s: %s · "
                 .formatted(label.isExact() ? "Exact" : "Approximate", label.formatSummary()),
-        formatRowCount(result.rows().size()),
+        formatRowCount(rowCount),
         elapsedTime.toMillis());
     if (label != null && !label.isExact()) {
       footerOutput.println(label.formatExplanation());
@@ -140,7 +166,8 @@ final class ResultPrinter {
     }
   }
 
-  private void printCsv(TextResult result, UnaryOperator<@Nullable String> escaper)
+  private void printCsv(
+      TextResult result, boolean hasHeader, UnaryOperator<@Nullable String> escaper)
       throws IOException {
     CsvWriter csv =
         CsvWriter.builder()
@@ -148,7 +175,9 @@ final class ResultPrinter {
             .quoteStrategy(
                 format == Format.SPREADSHEET ? QuoteStrategies.NON_EMPTY : QuoteStrategies.EMPTY)
             .build(output);
-    csv.writeRecord(result.columns().stream().map(TextResult.Column::name).map(escaper).toList());
+    if (hasHeader) {
+      csv.writeRecord(result.columns().stream().map(TextResult.Column::name).map(escaper).toList());
+    }
     result.rows().forEach(row -> csv.writeRecord(row.stream().map(escaper).toList()));
     csv.flush();
   }

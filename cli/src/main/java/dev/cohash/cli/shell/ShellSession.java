@@ -1,20 +1,22 @@
 package dev.cohash.cli.shell;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Enums;
 import dev.cohash.cli.client.ConnectionOptions;
 import dev.cohash.cli.client.ServerNotices;
+import dev.cohash.common.query.AnswerLayout.ColumnKind;
 import dev.cohash.console.render.Label;
 import dev.cohash.console.render.TextResult;
 import dev.cohash.pgwire.ClientSession;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
-import java.sql.Types;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
@@ -52,15 +55,19 @@ final class ShellSession implements AutoCloseable {
         quote_ident(column_name)
       FROM information_schema.columns WHERE table_schema NOT IN ('pg_catalog', 'information_schema')
       UNION ALL SELECT name, name FROM pg_catalog.pg_settings WHERE name LIKE 'cohash.%'""";
-  private static final Pattern COPY =
-      Pattern.compile("copy\\b.*", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+  private static final String SAMPLE_QUERY =
+      "SELECT current_setting('cohash.sample_percent')::float8 < 100 OR current_setting('cohash.max_error') <> 'off'";
+  private static final Pattern COPY = Pattern.compile("(?i)copy\\b");
+  private static final Pattern COPY_TO = Pattern.compile("(?is)copy\\b.*\\bto\\s+stdout\\b");
+  private static final Pattern QUERY =
+      Pattern.compile("(?i)\\(|(select|with|table|values|execute|fetch)\\b");
   private static final Pattern COMMIT = Pattern.compile("(?i)(commit|end)\\b");
-  private static final Set<Integer> NUMERIC_TYPES =
-      Set.of(Types.SMALLINT, Types.INTEGER, Types.BIGINT, Types.NUMERIC, Types.REAL, Types.DOUBLE);
+  private static final int COPY_BUFFER_LENGTH = 1 << 16;
 
   private final Connection connection;
   private final ResultPrinter printer;
   private volatile boolean running;
+  private volatile boolean cancelled;
   private boolean quit;
 
   ShellSession(ConnectionOptions options, ResultPrinter printer) throws IOException, SQLException {
@@ -103,6 +110,7 @@ final class ShellSession implements AutoCloseable {
         break;
       }
       try {
+        cancelled = false;
         running = true;
         if (text.startsWith("\\")) {
           runCommand(text.replaceFirst(";$", "").split("\\s+", 2));
@@ -149,6 +157,7 @@ final class ShellSession implements AutoCloseable {
   void cancelStatement() {
     try {
       if (running) {
+        cancelled = true;
         connection.unwrap(PGConnection.class).cancelQuery();
       }
     } catch (SQLException e) {
@@ -159,11 +168,13 @@ final class ShellSession implements AutoCloseable {
   /** Returns the names of tables, columns and settings; none while a failed transaction is open. */
   List<String> listNames() {
     try (Statement statement = connection.createStatement()) {
-      return readResult(statement.executeQuery(NAMES_QUERY), null).rows().stream()
-          .flatMap(List::stream)
-          .map(String::valueOf)
-          .distinct()
-          .toList();
+      connection.setAutoCommit(getTransactionState() == TransactionState.IDLE);
+      Set<String> names = new LinkedHashSet<>();
+      for (ResultSet rows = statement.executeQuery(NAMES_QUERY); rows.next(); ) {
+        names.add(rows.getString(1));
+        names.add(rows.getString(2));
+      }
+      return List.copyOf(names);
     } catch (SQLException _) {
       return List.of();
     }
@@ -202,13 +213,32 @@ final class ShellSession implements AutoCloseable {
     }
   }
 
+  /**
+   * The driver fetches rows in parts only without autocommit, and then begins a transaction if none
+   * is open. So the shell turns autocommit off for a query, and ends the transaction that it
+   * causes.
+   */
   private void runStatement(String sql) throws IOException, SQLException {
-    if (COPY.matcher(sql).matches()) {
-      throw new SQLException(
-          "the shell does not run COPY; use cohash load, or --format csv for an export", "0A000");
+    boolean isIdle = getTransactionState() == TransactionState.IDLE;
+    boolean hasOwnTransaction = isIdle && QUERY.matcher(sql).lookingAt();
+    connection.setAutoCommit(isIdle && !hasOwnTransaction);
+    if (COPY.matcher(sql).lookingAt()) {
+      copyRows(sql);
+      return;
     }
+    try {
+      executeStatement(sql, hasOwnTransaction);
+    } finally {
+      if (hasOwnTransaction && !connection.isClosed()) {
+        connection.rollback();
+      }
+    }
+  }
+
+  private void executeStatement(String sql, boolean commits) throws IOException, SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
+      statement.setFetchSize(PageReader.FIRST_FETCH_SIZE);
       boolean hadFailed = getTransactionState() == TransactionState.FAILED;
       long startNanos = System.nanoTime();
       boolean hasRows = statement.execute(sql);
@@ -218,36 +248,93 @@ final class ShellSession implements AutoCloseable {
             "the transaction had failed, so it was rolled back and nothing was stored", "25P02");
       }
       Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
-      List<String> notices = ServerNotices.listMessages(statement.getWarnings());
-      Label label = Label.findLabel(notices, ServerNotices.findLayout(statement.getWarnings()));
-      notices.stream()
-          .filter(notice -> !Label.isLabelNotice(notice))
-          .forEach(printer::printMessage);
+      Label label = printNotices(statement.getWarnings());
+      long rowCount =
+          hasRows ? printRows(statement.getResultSet(), label) : statement.getLargeUpdateCount();
+      if (commits) {
+        connection.clearWarnings();
+        connection.commit();
+        var _ = printNotices(connection.getWarnings());
+      }
       if (hasRows) {
-        printer.printResult(readResult(statement.getResultSet(), label), elapsedTime);
+        printer.printFooter(label, rowCount, elapsedTime);
       } else {
-        printer.printCompletion(statement.getLargeUpdateCount());
+        printer.printCompletion(rowCount);
       }
     }
   }
 
-  private static TextResult readResult(ResultSet result, @Nullable Label label)
-      throws SQLException {
-    ResultSetMetaData metadata = result.getMetaData();
-    List<TextResult.Column> columns = new ArrayList<>();
-    for (int position = 1; position <= metadata.getColumnCount(); position++) {
-      columns.add(
-          new TextResult.Column(
-              metadata.getColumnLabel(position),
-              NUMERIC_TYPES.contains(metadata.getColumnType(position))));
+  /** Prints every notice but the label, which it returns. */
+  private @Nullable Label printNotices(@Nullable SQLWarning firstWarning) {
+    List<String> notices = ServerNotices.listMessages(firstWarning);
+    notices.stream().filter(notice -> !Label.isLabelNotice(notice)).forEach(printer::printMessage);
+    return Label.findLabel(notices, ServerNotices.findLayout(firstWarning));
+  }
+
+  /** Returns the row count. */
+  private long printRows(ResultSet result, @Nullable Label label) throws IOException, SQLException {
+    if (printer.isExport() && label != null) {
+      checkListingComplete(label);
     }
-    List<List<@Nullable String>> rows = new ArrayList<>();
-    while (result.next()) {
-      rows.add(new ArrayList<>());
-      for (int position = 1; position <= columns.size(); position++) {
-        rows.getLast().add(result.getString(position));
+    PageReader reader = new PageReader(result);
+    List<List<@Nullable String>> rows = reader.readPage();
+    do {
+      printer.printPage(
+          new TextResult(reader.getColumns(), rows, label), reader.getRowCount() - rows.size());
+      rows = reader.readPage();
+      // The server ignores a cancellation that arrives between two fetches.
+      if (cancelled && !rows.isEmpty()) {
+        throw new SQLException("canceling statement due to user request", "57014");
+      }
+    } while (!rows.isEmpty());
+    return reader.getRowCount();
+  }
+
+  /** A result without aggregates estimates nothing, so a part of it is only an incomplete file. */
+  private void checkListingComplete(Label label) throws SQLException {
+    if (!label.groupsPossiblyMissing()
+        || !label.layout().columnKinds().stream().allMatch(ColumnKind.KEY::equals)) {
+      return;
+    }
+    try (Statement statement = connection.createStatement();
+        ResultSet requestsSample = statement.executeQuery(SAMPLE_QUERY)) {
+      if (requestsSample.next() && !requestsSample.getBoolean(1)) {
+        throw new SQLException(
+            "the export would have only the rows of %s; for every row, use COPY (query) TO STDOUT, or SET cohash.answer_mode = exact and a longer cohash.deadline; for these rows, select cohash_answer()"
+                .formatted(label.formatSummary()),
+            "53000");
       }
     }
-    return new TextResult(columns, rows, label);
+  }
+
+  private void copyRows(String sql) throws IOException, SQLException {
+    if (!COPY_TO.matcher(sql).lookingAt()) {
+      throw new SQLException(
+          "the shell runs COPY only with TO STDOUT; use cohash load for a file", "0A000");
+    }
+    long startNanos = System.nanoTime();
+    connection.clearWarnings();
+    CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
+    Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
+    try {
+      if (copy.getFormat() != 0) {
+        throw new SQLException("the shell writes only the formats text and csv of COPY", "0A000");
+      }
+      StringBuilder data = new StringBuilder();
+      for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
+        if (data.append(new String(message, UTF_8)).length() >= COPY_BUFFER_LENGTH) {
+          printer.printData(data.toString());
+          data.setLength(0);
+        }
+      }
+      printer.printData(data.toString());
+    } finally {
+      // The driver cannot leave a COPY TO before its end.
+      if (copy.isActive()) {
+        connection.abort(Runnable::run);
+      }
+    }
+    printer.printCopyFooter(
+        printNotices(connection.getWarnings()), copy.getHandledRowCount(), elapsedTime);
   }
 }

@@ -42,6 +42,11 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
   public record Row(String status, List<@Nullable String> cells) {}
 
   public static CompactTable fromResult(TextResult result) {
+    return fromPage(result, 0);
+  }
+
+  /** {@code result} has the rows of an answer from {@code firstRowIndex} on. */
+  public static CompactTable fromPage(TextResult result, long firstRowIndex) {
     AnswerLayout layout = result.label() == null ? AnswerLayout.EMPTY : result.label().layout();
     List<ColumnKind> kinds =
         layout.columnKinds().isEmpty()
@@ -74,7 +79,9 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
       String status =
           labeled
               ? String.valueOf(values.get(statusIndex))
-              : layout.rowStatuses().isEmpty() ? PRESENT : layout.rowStatuses().get(rows.size());
+              : layout.rowStatuses().isEmpty()
+                  ? PRESENT
+                  : layout.rowStatuses().get(Math.toIntExact(firstRowIndex + rows.size()));
       rows.add(formatRow(columns, skewedColumns, values, status));
     }
     return new CompactTable(columns, rows, labeled);

@@ -193,6 +193,14 @@ public final class QueryRunner {
     return executePlan(query.plan(), query.read(), AnswerMode.EXACT, 100, query.deadlineNanos());
   }
 
+  /** Computes every row of an export, within the maximum deadline. The caller closes the result. */
+  public Answer runExport(QueryPlan query, StateRead read, boolean hasLabelColumns) {
+    PlannedQuery planned = planExactQuery(query, Set.of(), read);
+    AnswerMode mode = hasLabelColumns ? AnswerMode.LABELED_EXACT : AnswerMode.EXACT;
+    return runWithSpooler(
+        () -> executePlan(planned.plan(), planned.read(), mode, 100, planned.deadlineNanos()));
+  }
+
   public double estimateRowCount(PlannedQuery query) {
     ClusterState state = query.read().state();
     return Planner.estimateRowCount(

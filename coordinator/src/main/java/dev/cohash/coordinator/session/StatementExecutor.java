@@ -6,6 +6,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.Hints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
@@ -13,6 +14,7 @@ import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.RowChange;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.memory.SessionMemory;
+import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
@@ -315,14 +317,8 @@ final class StatementExecutor {
     return answer;
   }
 
-  /** A copy of a table is exact and has only its columns, so that COPY FROM reads it back. */
   private StatementResult copyToClient(Statement.CopyTo copy, Execution execution) {
-    Answer answer =
-        announceLabel(
-            copy.plan(),
-            copy.copiesTable()
-                ? queryRunner.runExactQuery(copy.plan(), execution.read())
-                : queryRunner.runQuery(copy.plan(), execution.read(), execution.receiptNanos()));
+    Answer answer = announceLabel(copy.plan(), computeExport(copy, execution));
     List<String> columnNames = answer.columns().stream().map(ResultColumn::name).toList();
     return new StatementResult.CopyOut(
         answer.result(),
@@ -330,6 +326,40 @@ final class StatementExecutor {
         new CopyFormatter(copy.options(), settings.getTimeZone())
             .formatMessages(columnNames, answer.result())
             .iterator());
+  }
+
+  /**
+   * An export has every row, unless it is of a query that asks for an estimate. That of a table has
+   * only its columns, so that COPY FROM reads it back.
+   */
+  private Answer computeExport(Statement.CopyTo copy, Execution execution) {
+    boolean acceptsEstimate =
+        settings.getSamplePercent() < 100
+            || settings.getMaxError().isPresent()
+            || copy.plan().columns().stream()
+                .anyMatch(column -> column.role() == ColumnRole.ANSWER);
+    if (acceptsEstimate && !copy.copiesTable()) {
+      // The deadline starts now, since it did not limit the wait for a quorum.
+      return queryRunner.runQuery(copy.plan(), execution.read(), System.nanoTime());
+    }
+    try {
+      return queryRunner.runExport(
+          copy.plan(),
+          execution.read(),
+          !copy.copiesTable() && settings.getAnswerMode() == AnswerMode.BEST_EFFORT);
+    } catch (SqlException e) {
+      String hint = e.getHint();
+      if (hint == null || !hint.contains(Hints.ACCEPT_ESTIMATES)) {
+        throw e;
+      }
+      throw new SqlException(
+          e.getSqlState(),
+          e.getMessage(),
+          hint.replace(
+              Hints.ACCEPT_ESTIMATES,
+              "An export has every row. To export a labeled estimate, COPY a query that selects cohash_answer()."),
+          e);
+    }
   }
 
   private StatementResult copyFromClient(Statement.CopyFrom copy, Execution execution) {

@@ -35,10 +35,9 @@ public record ParsedStatement(
     return command instanceof Command.Utility(Statement.Purge _);
   }
 
-  /** Returns whether {@code cohash.deadline} applies: to any query but the export of a table. */
+  /** Returns whether {@code cohash.deadline} applies: to any query but an export. */
   public boolean hasDeadline() {
-    return category() == Category.QUERY
-        && !(command instanceof Command.CopyTo copy && copy.copiesTable());
+    return category() == Category.QUERY && !(command instanceof Command.CopyTo);
   }
 
   public boolean returnsRows() {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cohash.launcher.SqlUrl;
 import dev.cohash.system.SalesFixture;
 import dev.cohash.system.TestCluster;
+import dev.cohash.system.command.CommandResult;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ class ExportTest {
   }
 
   @Test
-  void refusesToExportPartOfATable(@TempDir Path directory) throws IOException, SQLException {
+  void refusesToExportPartOfAResult(@TempDir Path directory) throws IOException, SQLException {
     try (TestCluster damaged = TestCluster.start(directory, 4, 24);
         Connection connection = damaged.openConnection()) {
       execute(connection, "CREATE TABLE numbers (n integer PRIMARY KEY)");
@@ -76,6 +77,40 @@ class ExportTest {
       List.of(0, 1, 2).forEach(damaged::stopNode);
 
       assertSqlState("53000", () -> copyOut(connection, "COPY numbers TO STDOUT"));
+      for (String query :
+          List.of("TABLE numbers", "SELECT n % 7, count(*) FROM numbers GROUP BY 1")) {
+        assertSqlState("53000", () -> copyOut(connection, "COPY (%s) TO STDOUT".formatted(query)))
+            .hasMessageContaining("An export has every row");
+      }
+      assertThat(copyOut(connection, "COPY (SELECT cohash_answer(), n FROM numbers) TO STDOUT"))
+          .startsWith("approximate");
+
+      CommandResult listing =
+          CommandResult.runCommand(
+              "sql",
+              damaged.getSqlUrl(),
+              "--format=csv",
+              "-c",
+              "SET cohash.deadline = '2min'; TABLE numbers");
+      assertThat(listing.exitCode()).isOne();
+      assertThat(listing.output()).isEmpty();
+      assertThat(listing.errorOutput()).contains("ERROR 53000: the export would have only");
+    }
+  }
+
+  @Test
+  void exportsAQueryWithoutTheDeadlineUnlessASampleIsRequested() throws IOException, SQLException {
+    String sql = "COPY (SELECT id FROM sales) TO STDOUT (FORMAT csv)";
+    try (Connection connection = cluster.openConnection()) {
+      execute(connection, "SET cohash.sample_percent = 50");
+      assertThat(copyOut(connection, sql).lines().toList())
+          .hasSizeLessThan(4000)
+          .allMatch(line -> line.contains(",approximate,"));
+
+      execute(connection, "RESET cohash.sample_percent; SET cohash.deadline = '1ms'");
+      assertThat(copyOut(connection, sql).lines().toList())
+          .hasSize(4000)
+          .allMatch(line -> line.contains(",exact,present,"));
     }
   }
 

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The outcome of a {@code cohash} command. */
-record CommandResult(int exitCode, String output, String errorOutput) {
+public record CommandResult(int exitCode, String output, String errorOutput) {
   /** Runs the command in this JVM. */
-  static CommandResult runCommand(String commandName, String url, Object... arguments) {
+  public static CommandResult runCommand(String commandName, String url, Object... arguments) {
     StringWriter output = new StringWriter();
     StringWriter errorOutput = new StringWriter();
     int exitCode =

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,42 @@ class SqlShellTest {
             "\uFEFF\"'@a\",\"n\",\"m\",\"s\",\"z\"", "\"'=1+1\",\"-5\",\"' -1+1\",\"x;=1\",");
     assertThat(runSql("--format=csv", "-c", sql).output().lines())
         .containsExactly("@a,n,m,s,z", "=1+1,-5, -1+1,x;=1,");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN; "})
+  void writesAResultOfManyPagesWithOneHeader(String prefix) {
+    String script =
+        prefix + "SELECT n FROM generate_series(1, 25000) n; " + (prefix.isEmpty() ? "" : "COMMIT");
+
+    CommandResult result = runSql("--format=csv", "-c", script);
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.output().lines().toList())
+        .isEqualTo(
+            Stream.concat(
+                    Stream.of("n"), IntStream.rangeClosed(1, 25_000).mapToObj(String::valueOf))
+                .toList());
+    assertThat(result.errorOutput()).contains("25,000 rows");
+  }
+
+  @Test
+  void exportsARequestedSample() {
+    assertThat(
+            runSql("--format=csv", "-c", "SET cohash.sample_percent = 50; SELECT id FROM sales")
+                .output())
+        .contains(",approximate,");
+  }
+
+  @Test
+  void writesOnlyTheDataOfCopyToTheStandardOutput() {
+    CommandResult result = runSql("-c", "COPY sales (id) TO STDOUT (FORMAT csv, HEADER true)");
+
+    assertThat(result.output()).startsWith("id\n").hasLineCount(4001);
+    assertThat(result.errorOutput()).contains("Exact", "4,000 rows");
+    assertThat(runSql("-c", "COPY sales FROM STDIN").errorOutput()).contains("cohash load");
+    assertThat(runSql("-c", "COPY sales TO STDOUT (FORMAT binary)").errorOutput())
+        .contains("0A000");
   }
 
   @Test
