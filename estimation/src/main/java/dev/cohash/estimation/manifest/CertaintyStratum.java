@@ -9,8 +9,9 @@ import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.DoubleExpressions;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,7 +37,8 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
     if (sampleSize >= getPartitionCount() || outliers.cardinality() > getMaxCount()) {
       return new BitSet();
     }
-    BitSet selected = selectLargestFamilies(measureFamilies(calls));
+    BitSet selected =
+        selectLargestFamilies(source.getProfile().rankFamilies(findCovariates(calls)));
     List<AggregateCall> extremes =
         calls.stream()
             .filter(
@@ -73,12 +75,9 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
     return (int) (MAX_SAMPLE_SHARE * sampleSize);
   }
 
-  /**
-   * Returns each partition's largest relative family size in anything that {@code calls} add up.
-   */
-  private double[] measureFamilies(List<AggregateCall> calls) {
-    double[] sizes = new double[getPartitionCount()];
-    calls.stream()
+  /** Returns the sizes of anything that {@code calls} add up. */
+  private Set<Covariate> findCovariates(List<AggregateCall> calls) {
+    return calls.stream()
         .flatMap(
             call ->
                 switch (call.function()) {
@@ -86,13 +85,7 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
                   case COUNT -> source.findCovariates(DoubleExpressions.ONE).stream();
                   default -> Stream.<Covariate>empty();
                 })
-        .distinct()
-        .map(covariate -> source.getProfile().getDistribution(covariate).familySizes())
-        .forEach(
-            familySizes ->
-                Arrays.setAll(
-                    sizes, partition -> Math.max(sizes[partition], familySizes[partition])));
-    return sizes;
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /**
@@ -109,27 +102,20 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
                 .getRange(call.arguments().getFirst(), source.getProfile().getSummary(partition))
                 .scaleRange(sign)
                 .high());
-    int[] ranking = rankDescending(limits);
+    RankedValues ranking = new RankedValues(limits);
     BitSet selected = new BitSet();
-    Arrays.stream(ranking, 0, maxCount)
-        .filter(partition -> limits[partition] > limits[ranking[maxCount]])
+    IntStream.range(0, maxCount)
+        .map(ranking::getPartition)
+        .filter(partition -> limits[partition] > limits[ranking.getPartition(maxCount)])
         .forEach(selected::set);
     return selected;
   }
 
-  private static int[] rankDescending(double[] values) {
-    return IntStream.range(0, values.length)
-        .boxed()
-        .sorted(Comparator.comparingDouble(partition -> -values[partition]))
-        .mapToInt(Integer::intValue)
-        .toArray();
-  }
-
   /** Returns no partition unless the allowance shrinks by more than the random part may. */
-  private BitSet selectLargestFamilies(double[] familySizes) {
-    int[] ranking = rankDescending(familySizes);
-    double[] sortedSizes =
-        Arrays.stream(ranking).mapToDouble(partition -> familySizes[partition]).toArray();
+  private BitSet selectLargestFamilies(RankedValues familySizes) {
+    double[] sortedSizes = new double[getPartitionCount()];
+    Arrays.setAll(
+        sortedSizes, position -> familySizes.getValues()[familySizes.getPartition(position)]);
     int bestCount = 0;
     double bestAllowance = (1 - MAX_SAMPLE_SHARE) * predictAllowance(sortedSizes, 0);
     for (int count = (int) (MAX_SAMPLE_SHARE * sampleSize); count > 0; count /= 2) {
@@ -140,7 +126,7 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
       }
     }
     BitSet selected = new BitSet();
-    Arrays.stream(ranking, 0, bestCount).forEach(selected::set);
+    IntStream.range(0, bestCount).map(familySizes::getPartition).forEach(selected::set);
     return selected;
   }
 

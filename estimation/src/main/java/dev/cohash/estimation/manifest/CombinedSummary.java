@@ -1,84 +1,64 @@
 package dev.cohash.estimation.manifest;
 
-import dev.cohash.common.analysis.ColumnReference;
 import dev.cohash.common.manifest.ColumnStatistics;
-import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.estimation.manifest.Statistic.Kind;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 
 /** Combines the statistics of some partitions, each when it is first read. Thread-safe. */
 final class CombinedSummary implements PartitionSummary {
-  private record RowCounts(long total, long maxPerRootKey) {}
-
-  private final IntFunction<TableStatistics[]> tables;
+  private final Function<Statistic, RankedValues> statistics;
   private final int[] partitions;
-  private final Map<Integer, RowCounts> rowCounts = new ConcurrentHashMap<>();
-  private final Map<ColumnReference, ColumnStatistics> columns = new ConcurrentHashMap<>();
-  private final Map<ColumnReference, Double> sumErrors = new ConcurrentHashMap<>();
+  private final Map<Statistic, Double> combinedValues = new ConcurrentHashMap<>();
 
-  /** {@code tables} returns the statistics of a table id, by partition index. */
-  CombinedSummary(IntFunction<TableStatistics[]> tables, BitSet partitions) {
-    this.tables = tables;
+  CombinedSummary(Function<Statistic, RankedValues> statistics, BitSet partitions) {
+    this.statistics = statistics;
     this.partitions = partitions.stream().toArray();
   }
 
   @Override
   public long getRowCount(int tableId, Extent extent) {
-    RowCounts counts = rowCounts.computeIfAbsent(tableId, this::combineRowCounts);
-    return extent == Extent.TOTAL ? counts.total() : counts.maxPerRootKey();
+    return (long) getValue(Statistic.forRowCount(tableId, extent));
   }
 
   @Override
   public ColumnStatistics getColumn(int tableId, int columnIndex) {
-    return columns.computeIfAbsent(new ColumnReference(tableId, columnIndex), this::combineColumn);
+    return new ColumnStatistics(
+        (long) getValue(new Statistic(Kind.NULL_COUNT, tableId, columnIndex)),
+        -getValue(new Statistic(Kind.NEGATED_MIN, tableId, columnIndex)),
+        getValue(new Statistic(Kind.MAX, tableId, columnIndex)),
+        getValue(new Statistic(Kind.SUM, tableId, columnIndex)),
+        getValue(new Statistic(Kind.MAX_FAMILY_ABSOLUTE_SUM, tableId, columnIndex)));
   }
 
   @Override
   public double getSumError(int tableId, int columnIndex) {
-    return sumErrors.computeIfAbsent(
-        new ColumnReference(tableId, columnIndex),
-        _ -> {
-          TableStatistics[] statistics = tables.apply(tableId);
-          return Arrays.stream(partitions)
-              .mapToDouble(partition -> statistics[partition].getSumError(columnIndex))
-              .sum();
-        });
+    return getValue(new Statistic(Kind.SUM_ERROR, tableId, columnIndex));
   }
 
-  private RowCounts combineRowCounts(int tableId) {
-    TableStatistics[] statistics = tables.apply(tableId);
-    long total = 0;
-    long maxPerRootKey = 0;
-    for (int partition : partitions) {
-      TableStatistics table = statistics[partition];
-      if (table.rowCount() > 0) {
-        total += table.rowCount();
-        maxPerRootKey = Math.max(maxPerRootKey, table.maxFamilyRowCount());
-      }
-    }
-    return new RowCounts(total, maxPerRootKey);
+  private double getValue(Statistic statistic) {
+    return combinedValues.computeIfAbsent(statistic, this::combineValues);
   }
 
-  private ColumnStatistics combineColumn(ColumnReference reference) {
-    TableStatistics[] statistics = tables.apply(reference.tableId());
-    long nullCount = 0;
-    double min = Double.POSITIVE_INFINITY;
-    double max = Double.NEGATIVE_INFINITY;
-    double sum = 0;
-    double maxFamilyAbsoluteSum = 0;
+  private double combineValues(Statistic statistic) {
+    double[] values = statistics.apply(statistic).getValues();
+    Kind kind = statistic.kind();
+    if (kind == Kind.SUM_ERROR) {
+      return Arrays.stream(partitions).mapToDouble(partition -> values[partition]).sum();
+    }
+    // The bounds of an empty partition may still contain its removed rows.
+    double[] rowCounts =
+        statistics.apply(Statistic.forRowCount(statistic.tableId(), Extent.TOTAL)).getValues();
+    boolean isAdditive = kind == Kind.ROW_COUNT || kind == Kind.NULL_COUNT || kind == Kind.SUM;
+    double result = kind == Kind.NEGATED_MIN || kind == Kind.MAX ? Double.NEGATIVE_INFINITY : 0;
     for (int partition : partitions) {
-      if (statistics[partition].rowCount() > 0) {
-        ColumnStatistics column = statistics[partition].getColumn(reference.columnIndex());
-        nullCount += column.nullCount();
-        min = Math.min(min, column.min());
-        max = Math.max(max, column.max());
-        sum += column.sum();
-        maxFamilyAbsoluteSum = Math.max(maxFamilyAbsoluteSum, column.maxFamilyAbsoluteSum());
+      if (rowCounts[partition] > 0) {
+        result = isAdditive ? result + values[partition] : Math.max(result, values[partition]);
       }
     }
-    return new ColumnStatistics(nullCount, min, max, sum, maxFamilyAbsoluteSum);
+    return result;
   }
 }

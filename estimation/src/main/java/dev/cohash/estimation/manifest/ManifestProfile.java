@@ -1,5 +1,8 @@
 package dev.cohash.estimation.manifest;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.MapMaker;
 import com.google.common.math.Quantiles;
 import dev.cohash.common.catalog.Buckets;
@@ -14,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.ToDoubleFunction;
@@ -31,6 +35,9 @@ public final class ManifestProfile {
    * width of intervals, since every bound allows for the error.
    */
   private static final double MAX_RELATIVE_SUM_ERROR = 1e-3;
+
+  /** Queries can combine the columns in any number of ways. */
+  private static final int MAX_FAMILY_RANKING_COUNT = 128;
 
   // Weak keys compare by identity. A value must not refer to its key, so the partitions are copied.
   private static final ConcurrentMap<Manifest, ManifestProfile> CACHE =
@@ -50,6 +57,11 @@ public final class ManifestProfile {
   private final List<PartitionEntry> partitions;
   private final UnverifiedFamilies unverified;
   private final Map<Integer, TableStatistics[]> tables = new ConcurrentHashMap<>();
+  private final Map<Statistic, RankedValues> statistics = new ConcurrentHashMap<>();
+  private final LoadingCache<Set<Covariate>, RankedValues> familyRankings =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_FAMILY_RANKING_COUNT)
+          .build(CacheLoader.from(this::measureFamilies));
   private final PartitionSummary overallSummary;
   private final PartitionRanking overallRanking;
   private final Map<Covariate, Distribution> distributions = new ConcurrentHashMap<>();
@@ -69,11 +81,11 @@ public final class ManifestProfile {
 
   /** Returns the combined statistics of the partitions in {@code indexes}. */
   public PartitionSummary summarizePartitions(BitSet indexes) {
-    return new CombinedSummary(this::getTables, indexes);
+    return new CombinedSummary(this::getValues, indexes);
   }
 
   public PartitionRanking rankPartitions(BitSet indexes) {
-    return new PartitionRanking(this::getTables, indexes);
+    return new PartitionRanking(this::getValues, indexes);
   }
 
   public PartitionSummary getSummary(int partitionIndex) {
@@ -98,6 +110,25 @@ public final class ManifestProfile {
 
   public Distribution getDistribution(Covariate covariate) {
     return distributions.computeIfAbsent(covariate, this::computeDistribution);
+  }
+
+  /** Ranks the partitions by their largest relative family size in any of {@code covariates}. */
+  RankedValues rankFamilies(Set<Covariate> covariates) {
+    return familyRankings.getUnchecked(covariates);
+  }
+
+  private RankedValues measureFamilies(Set<Covariate> covariates) {
+    double[] sizes = new double[partitions.size()];
+    for (Covariate covariate : covariates) {
+      double[] familySizes = getDistribution(covariate).familySizes();
+      Arrays.setAll(sizes, partition -> Math.max(sizes[partition], familySizes[partition]));
+    }
+    return new RankedValues(sizes);
+  }
+
+  private RankedValues getValues(Statistic statistic) {
+    return statistics.computeIfAbsent(
+        statistic, _ -> new RankedValues(collectValues(statistic.tableId(), statistic::readValue)));
   }
 
   /** Returns whether the partitions' sums of a column are precise enough for an estimate. */
@@ -128,8 +159,7 @@ public final class ManifestProfile {
         }
       }
       case Covariate.ColumnSum(int tableId, int index) -> {
-        TableStatistics[] statistics = getTables(tableId);
-        Arrays.setAll(values, partition -> statistics[partition].getColumn(index).sum());
+        Arrays.setAll(values, partition -> getTables(tableId)[partition].getColumn(index).sum());
         double[] families =
             collectValues(tableId, table -> table.getColumn(index).maxFamilyAbsoluteSum());
         markOutliers(families, outliers);

@@ -1,33 +1,29 @@
 package dev.cohash.estimation.manifest;
 
-import dev.cohash.common.analysis.ColumnReference;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.TableStatistics;
-import java.util.Arrays;
+import dev.cohash.estimation.manifest.Statistic.Kind;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Function;
 
 /**
  * The order statistics of some partitions. They bound the n-th largest value of an expression with
  * one evaluation, instead of one per partition. Thread-safe.
  */
 public final class PartitionRanking {
-  private final IntFunction<TableStatistics[]> tables;
-  private final int[] partitions;
-  private final Map<List<Object>, double[]> sortedValues = new ConcurrentHashMap<>();
+  private final Function<Statistic, RankedValues> statistics;
+  private final BitSet partitions;
+  private final Map<Statistic, double[]> descendingValues = new ConcurrentHashMap<>();
 
-  /** {@code tables} returns the statistics of a table id, by partition index. */
-  PartitionRanking(IntFunction<TableStatistics[]> tables, BitSet partitions) {
-    this.tables = tables;
-    this.partitions = partitions.stream().toArray();
+  PartitionRanking(Function<Statistic, RankedValues> statistics, BitSet partitions) {
+    this.statistics = statistics;
+    this.partitions = (BitSet) partitions.clone();
   }
 
   public int getPartitionCount() {
-    return partitions.length;
+    return partitions.cardinality();
   }
 
   /**
@@ -38,65 +34,36 @@ public final class PartitionRanking {
     return new PartitionSummary() {
       @Override
       public long getRowCount(int tableId, Extent extent) {
-        return (long)
-            findRanked(
-                List.of(tableId, extent == Extent.TOTAL),
-                tableId,
-                table ->
-                    (double)
-                        (extent == Extent.TOTAL ? table.rowCount() : table.maxFamilyRowCount()),
-                rank);
+        return (long) findRanked(Statistic.forRowCount(tableId, extent), rank);
       }
 
       @Override
       public ColumnStatistics getColumn(int tableId, int columnIndex) {
-        ColumnReference column = new ColumnReference(tableId, columnIndex);
-        double min = -findRanked(column, "min", statistics -> -statistics.min(), rank);
-        double max = findRanked(column, "max", ColumnStatistics::max, rank);
+        double min = -findRanked(new Statistic(Kind.NEGATED_MIN, tableId, columnIndex), rank);
+        double max = findRanked(new Statistic(Kind.MAX, tableId, columnIndex), rank);
         // The two ends come from different partitions, so they may have crossed.
         boolean isCrossed = Double.isFinite(min - max) && min > max;
         return new ColumnStatistics(
             0,
             isCrossed ? max : min,
             isCrossed ? min : max,
-            findRanked(column, "sum", ColumnStatistics::sum, rank),
-            findRanked(column, "root key sum", ColumnStatistics::maxFamilyAbsoluteSum, rank));
+            findRanked(new Statistic(Kind.SUM, tableId, columnIndex), rank),
+            findRanked(new Statistic(Kind.MAX_FAMILY_ABSOLUTE_SUM, tableId, columnIndex), rank));
       }
 
       @Override
       public double getSumError(int tableId, int columnIndex) {
-        return findRanked(
-            List.of(new ColumnReference(tableId, columnIndex), "sum error"),
-            tableId,
-            table -> table.getSumError(columnIndex),
-            rank);
+        return findRanked(new Statistic(Kind.SUM_ERROR, tableId, columnIndex), rank);
       }
     };
   }
 
-  private double findRanked(
-      ColumnReference column, String name, ToDoubleFunction<ColumnStatistics> statistic, int rank) {
-    return findRanked(
-        List.of(column, name),
-        column.tableId(),
-        table -> statistic.applyAsDouble(table.getColumn(column.columnIndex())),
-        rank);
-  }
-
-  private double findRanked(
-      List<Object> cacheKey, int tableId, ToDoubleFunction<TableStatistics> statistic, int rank) {
+  private double findRanked(Statistic statistic, int rank) {
     double[] values =
-        sortedValues.computeIfAbsent(
-            cacheKey,
-            _ -> {
-              TableStatistics[] statistics = tables.apply(tableId);
-              return Arrays.stream(partitions)
-                  .mapToDouble(partition -> statistic.applyAsDouble(statistics[partition]))
-                  .sorted()
-                  .toArray();
-            });
+        descendingValues.computeIfAbsent(
+            statistic, key -> statistics.apply(key).sortDescending(partitions));
     return values.length == 0
-        ? statistic.applyAsDouble(TableStatistics.EMPTY)
-        : values[Math.max(0, values.length - rank)];
+        ? statistic.readValue(TableStatistics.EMPTY)
+        : values[Math.min(rank, values.length) - 1];
   }
 }
