@@ -74,7 +74,8 @@ public final class Engine {
     PlanOpener opener =
         (plan, memory, streams) -> {
           ExecutionContext planContext =
-              ExecutionContext.createSerial(context.cancellation(), memory);
+              ExecutionContext.createSerial(context.cancellation(), memory)
+                  .withProfiler(context.profiler());
           return new SharedState(fragment.tablesById(), inputs, streams, replicated, planContext)
               .openPlan(plan);
         };

@@ -29,6 +29,7 @@ final class MetricsService {
         dataDirectory.getUsableSpace(),
         dataDirectory.getTotalSpace(),
         spillStore.getUsedBytes(),
-        spillStore.getWrittenBytes());
+        spillStore.getWrittenBytes(),
+        MachineTimeReader.readTimes());
   }
 }

@@ -20,6 +20,15 @@ function createOpenButton({ query }) {
   return createElement("button", { disabled: isTruncated, title, onclick }, "Open");
 }
 
+function createProfile(profile) {
+  return createElement(
+    "details",
+    { className: "profile" },
+    createElement("summary", {}, "Profile"),
+    createElement("pre", {}, profile),
+  );
+}
+
 function createExplanation(row) {
   const counts = [row.partitions_included, row.partitions_total].map(formatCount);
   const prefix = row.sqlstate ?? (row.state === "approximate" && `${counts.join(" of ")} partitions`);
@@ -28,6 +37,7 @@ function createExplanation(row) {
     { className: "explanation" },
     row.detail && createElement("div", {}, prefix ? `${prefix}: ${row.detail}` : row.detail),
     createElement("div", { className: "muted", title: row.timeline ?? "" }, row.time_detail),
+    row.profile && createProfile(row.profile),
   );
 }
 

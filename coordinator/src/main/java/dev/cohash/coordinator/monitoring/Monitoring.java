@@ -67,7 +67,7 @@ public final class Monitoring implements AutoCloseable {
         .addAll(ClusterViews.createViews(metadata, coordinators, totals))
         .add(ClusterViews.createSplitKeyView(metadata, canReadKey))
         .add(nodeMetrics.createView(), queryLog.createView(viewer), batchLog.createView(viewer))
-        .add(history.createView(loginRoleId))
+        .add(queryLog.createRoundView(viewer), history.createView(loginRoleId))
         .build();
   }
 

@@ -9,15 +9,19 @@ import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.NodeMetrics;
+import dev.cohash.rpc.cluster.NodeMetrics.MachineTimes;
 import dev.cohash.sql.context.SystemTable;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the resource use of the data nodes. Thread-safe. */
 final class NodeMetricsPoller {
@@ -53,7 +57,13 @@ final class NodeMetricsPoller {
         createColumn("heap_used_bytes", DataType.BIGINT),
         createColumn("heap_max_bytes", DataType.BIGINT),
         createColumn("disk_available_bytes", DataType.BIGINT),
-        createColumn("disk_size_bytes", DataType.BIGINT));
+        createColumn("disk_size_bytes", DataType.BIGINT),
+        createColumn("machine_core_count", DataType.BIGINT),
+        createColumn("machine_user_seconds", DataType.DOUBLE),
+        createColumn("machine_system_seconds", DataType.DOUBLE),
+        createColumn("machine_iowait_seconds", DataType.DOUBLE),
+        createColumn("machine_steal_seconds", DataType.DOUBLE),
+        createColumn("machine_idle_seconds", DataType.DOUBLE));
   }
 
   private static Map<Integer, NodeMetrics> pollNodes(ClusterState state, Transport transport) {
@@ -75,13 +85,20 @@ final class NodeMetricsPoller {
 
   private static List<?> createRow(Map.Entry<Integer, NodeMetrics> entry) {
     NodeMetrics metrics = entry.getValue();
-    return List.of(
+    Optional<MachineTimes> machine = Optional.ofNullable(metrics.machine());
+    return Arrays.<@Nullable Object>asList(
         entry.getKey().longValue(),
         metrics.uptimeSeconds(),
         metrics.cpuSeconds(),
         metrics.heapUsedBytes(),
         metrics.heapMaxBytes(),
         metrics.diskAvailableBytes(),
-        metrics.diskSizeBytes());
+        metrics.diskSizeBytes(),
+        machine.map(times -> (long) times.coreCount()).orElse(null),
+        machine.map(MachineTimes::userSeconds).orElse(null),
+        machine.map(MachineTimes::systemSeconds).orElse(null),
+        machine.map(MachineTimes::iowaitSeconds).orElse(null),
+        machine.map(MachineTimes::stealSeconds).orElse(null),
+        machine.map(MachineTimes::idleSeconds).orElse(null));
   }
 }

@@ -108,7 +108,8 @@ final class QueryHistory implements AutoCloseable {
         createColumn("detail", DataType.TEXT),
         createColumn("time_detail", DataType.TEXT),
         createColumn("query", DataType.TEXT),
-        createColumn("timeline", DataType.TEXT));
+        createColumn("timeline", DataType.TEXT),
+        createColumn("profile", DataType.TEXT));
   }
 
   @Override
@@ -131,7 +132,8 @@ final class QueryHistory implements AutoCloseable {
         entry.explainOutcome(),
         entry.explainDuration(),
         query.query(),
-        query.timeline());
+        query.timeline(),
+        query.profile());
   }
 
   private void writeAllEntries() {

@@ -2,9 +2,12 @@ package dev.cohash.coordinator.monitoring;
 
 import static dev.cohash.coordinator.monitoring.ViewRows.createColumn;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.EvictingQueue;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.type.DataType;
+import dev.cohash.dispatch.profile.QueryProfile;
+import dev.cohash.dispatch.profile.RoundProfile;
 import dev.cohash.estimation.Answer;
 import dev.cohash.pgwire.WriteListener;
 import dev.cohash.rpc.cluster.ClusterState;
@@ -30,7 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryLog {
   private static final int MAX_RECORD_COUNT = 2000;
   private static final int MAX_TEXT_CHARS = 4000;
+  private static final int MAX_PROFILE_CHARS = 16_000;
 
+  /** {@code profile} is null if it would describe data that the role cannot read. */
   record RunningQuery(
       long queryId,
       Instant startedAt,
@@ -40,9 +45,20 @@ public final class QueryLog {
       String user,
       String sql,
       AtomicReference<@Nullable Long> writtenRowCount,
-      AtomicReference<@Nullable String> timeline) {}
+      AtomicReference<@Nullable String> timeline,
+      @Nullable QueryProfile profile) {
+    @Nullable String formatProfile() {
+      return profile == null
+          ? null
+          : Strings.emptyToNull(
+              truncateText(
+                  String.join("\n", ProfilePrinter.formatProfile(profile, receiptNanos)),
+                  MAX_PROFILE_CHARS));
+    }
+  }
 
-  private record OwnedRecord(long roleId, QueryRecord query) {}
+  /** The profile of {@code origin} also gets the rounds that end after the query. */
+  private record OwnedRecord(RunningQuery origin, QueryRecord query) {}
 
   private final QueryTotals totals;
   private final Metrics metrics;
@@ -62,6 +78,8 @@ public final class QueryLog {
   /**
    * Runs {@code execution}, which reports its timeline, and records its outcome unless its answer
    * has no label.
+   *
+   * @param profile the one that {@code execution} fills; null if the role must not see it
    */
   public Answer recordQuery(
       Role role,
@@ -69,8 +87,9 @@ public final class QueryLog {
       String sql,
       long receiptNanos,
       double samplePercent,
+      @Nullable QueryProfile profile,
       Function<Consumer<String>, Answer> execution) {
-    RunningQuery running = startQuery(role, truncateText(sql), receiptNanos);
+    RunningQuery running = startQuery(role, truncateText(sql), receiptNanos, profile);
     return runQuery(
         running,
         session,
@@ -98,7 +117,7 @@ public final class QueryLog {
       long receiptNanos,
       ClusterState state,
       ToLongFunction<LongConsumer> write) {
-    RunningQuery running = startQuery(role, truncateText(sql), receiptNanos);
+    RunningQuery running = startQuery(role, truncateText(sql), receiptNanos, null);
     return runQuery(
         running,
         session,
@@ -120,8 +139,7 @@ public final class QueryLog {
       entry = recorder.apply(query, result).orElse(null);
       return result;
     } catch (RuntimeException e) {
-      entry =
-          new HistoryEntry(QueryRecord.fromRunning(query).markFailed(e), query.planningMs(), null);
+      entry = new HistoryEntry(QueryRecord.fromFailure(query, e), query.planningMs(), null);
       throw e;
     } finally {
       finishQuery(query, entry == null ? null : entry.query());
@@ -145,7 +163,7 @@ public final class QueryLog {
                 .map(
                     record ->
                         record.query().queryId() == executed.queryId()
-                            ? new OwnedRecord(roleId, entry.query())
+                            ? new OwnedRecord(record.origin(), entry.query())
                             : record)
                 .toList();
         records.clear();
@@ -172,11 +190,32 @@ public final class QueryLog {
         createColumn("sqlstate", DataType.TEXT),
         createColumn("detail", DataType.TEXT),
         createColumn("query", DataType.TEXT),
-        createColumn("timeline", DataType.TEXT));
+        createColumn("timeline", DataType.TEXT),
+        createColumn("planning_ms", DataType.DOUBLE),
+        createColumn("profile", DataType.TEXT));
+  }
+
+  SystemTable createRoundView(Viewer viewer) {
+    return RoundView.createView(
+        () -> {
+          List<RoundView.Row> rows = new ArrayList<>();
+          for (OwnedRecord record : listRecords()) {
+            RunningQuery query = record.origin();
+            if (query.profile() != null && viewer.canReadDetails(query.roleId())) {
+              for (RoundProfile round : query.profile().listRounds()) {
+                rows.add(new RoundView.Row(query.queryId(), query.receiptNanos(), round));
+              }
+            }
+          }
+          return rows;
+        });
   }
 
   public static String truncateText(String text) {
-    int length = MAX_TEXT_CHARS;
+    return truncateText(text, MAX_TEXT_CHARS);
+  }
+
+  private static String truncateText(String text, int length) {
     if (text.length() <= length) {
       return text;
     }
@@ -186,6 +225,7 @@ public final class QueryLog {
 
   private static List<?> createRow(OwnedRecord owned, Viewer viewer) {
     QueryRecord record = owned.query();
+    long roleId = owned.origin().roleId();
     return Arrays.<@Nullable Object>asList(
         record.queryId(),
         record.startedAt(),
@@ -197,12 +237,15 @@ public final class QueryLog {
         record.loadVersion(),
         record.rowCount(),
         record.sqlstate(),
-        viewer.filterText(owned.roleId(), record.detail()),
-        viewer.filterText(owned.roleId(), record.query()),
-        viewer.filterText(owned.roleId(), record.timeline()));
+        viewer.filterText(roleId, record.detail()),
+        viewer.filterText(roleId, record.query()),
+        viewer.filterText(roleId, record.timeline()),
+        owned.origin().planningMs(),
+        viewer.filterText(roleId, record.profile()));
   }
 
-  private synchronized RunningQuery startQuery(Role role, String sql, long receiptNanos) {
+  private synchronized RunningQuery startQuery(
+      Role role, String sql, long receiptNanos, @Nullable QueryProfile profile) {
     RunningQuery query =
         new RunningQuery(
             ++lastQueryId,
@@ -213,7 +256,8 @@ public final class QueryLog {
             role.name(),
             sql,
             new AtomicReference<>(),
-            new AtomicReference<>());
+            new AtomicReference<>(),
+            profile);
     runningQueries.add(query);
     metrics.setRunningQueryCount(runningQueries.size());
     return query;
@@ -223,7 +267,7 @@ public final class QueryLog {
     runningQueries.remove(query);
     metrics.setRunningQueryCount(runningQueries.size());
     if (record != null) {
-      records.add(new OwnedRecord(query.roleId(), record));
+      records.add(new OwnedRecord(query, record));
       metrics.recordQuery(record);
     }
   }
@@ -231,7 +275,7 @@ public final class QueryLog {
   private synchronized List<OwnedRecord> listRecords() {
     List<OwnedRecord> all = new ArrayList<>(records);
     runningQueries.forEach(
-        query -> all.add(new OwnedRecord(query.roleId(), QueryRecord.fromRunning(query))));
+        query -> all.add(new OwnedRecord(query, QueryRecord.fromRunning(query))));
     return all;
   }
 }

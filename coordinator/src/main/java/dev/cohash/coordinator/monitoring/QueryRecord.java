@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     also {@code rolled_back} or {@code unknown}
  * @param detail why the answer is approximate, or the error message
  * @param timeline the events of the query's waves, once it has ended
+ * @param profile the lines of {@link ProfilePrinter}, once it has ended, if its role may see them
  */
 record QueryRecord(
     long queryId,
@@ -29,9 +30,19 @@ record QueryRecord(
     @Nullable String sqlstate,
     @Nullable String detail,
     String query,
-    @Nullable String timeline) {
+    @Nullable String timeline,
+    @Nullable String profile) {
 
   static QueryRecord fromRunning(QueryLog.RunningQuery query) {
+    return createUnanswered(query, null);
+  }
+
+  static QueryRecord fromFailure(QueryLog.RunningQuery query, RuntimeException failure) {
+    return createUnanswered(query, query.formatProfile()).markFailed(failure);
+  }
+
+  private static QueryRecord createUnanswered(
+      QueryLog.RunningQuery query, @Nullable String profile) {
     return new QueryRecord(
         query.queryId(),
         query.startedAt(),
@@ -45,7 +56,8 @@ record QueryRecord(
         null,
         null,
         query.sql(),
-        query.timeline().get());
+        query.timeline().get(),
+        profile);
   }
 
   QueryRecord markFailed(RuntimeException failure) {
@@ -77,7 +89,8 @@ record QueryRecord(
         newSqlstate,
         newDetail,
         query,
-        timeline);
+        timeline,
+        profile);
   }
 
   static QueryRecord fromAnswer(QueryLog.RunningQuery query, Answer answer, AnswerLabel label) {
@@ -94,7 +107,8 @@ record QueryRecord(
         null,
         label.isExact() ? null : label.formatReasons(),
         query.sql(),
-        query.timeline().get());
+        query.timeline().get(),
+        query.formatProfile());
   }
 
   static QueryRecord fromWrite(QueryLog.RunningQuery query, ClusterState state, long rowCount) {
@@ -112,6 +126,7 @@ record QueryRecord(
         null,
         null,
         query.sql(),
-        query.timeline().get());
+        query.timeline().get(),
+        null);
   }
 }

@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 public record Viewer(String user, boolean admin, long roleId) {
   /** Returns {@code text}, which may quote data of the role {@code ownerId}, or else null. */
   public @Nullable String filterText(long ownerId, @Nullable String text) {
-    return admin || roleId == ownerId ? text : null;
+    return canReadDetails(ownerId) ? text : null;
+  }
+
+  /** Returns whether the user may see what describes the data of the role {@code ownerId}. */
+  boolean canReadDetails(long ownerId) {
+    return admin || roleId == ownerId;
   }
 }

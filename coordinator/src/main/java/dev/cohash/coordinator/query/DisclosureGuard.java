@@ -41,6 +41,14 @@ record DisclosureGuard(QueryPlan plan) {
   }
 
   /**
+   * Returns whether the role may see the rounds and operators of the query. They show how rows are
+   * spread over nodes and over families, which follows from the keys, and they count hidden rows.
+   */
+  boolean allowsProfile() {
+    return plan.disclosure() == Disclosure.FULL;
+  }
+
+  /**
    * Returns the disclosure of {@code overlaid}, which is the plan with the transaction's writes.
    * Rows that a plan contains, as it does those writes and split keys, can become unseen groups and
    * bounds before the view filters them.

@@ -19,11 +19,13 @@ import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.ResultSpooler;
 import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.coordinator.monitoring.Monitoring;
+import dev.cohash.coordinator.monitoring.ProfilePrinter;
 import dev.cohash.coordinator.monitoring.QueryLog;
 import dev.cohash.coordinator.monitoring.UncommittedQueries;
 import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
+import dev.cohash.dispatch.profile.QueryProfile;
 import dev.cohash.dispatch.wave.DeadlineExceededException;
 import dev.cohash.dispatch.wave.Demand;
 import dev.cohash.estimation.Answer;
@@ -109,6 +111,9 @@ public final class QueryRunner {
 
   /** Not null while a query runs whose result may be spooled. */
   private volatile @Nullable ResultSpooler spooler;
+
+  /** Not null while EXPLAIN ANALYZE runs its query. */
+  private @Nullable QueryProfile analyzedProfile;
 
   private volatile boolean cancelled;
   private volatile @Nullable QueryWaves runningQuery;
@@ -249,7 +254,16 @@ public final class QueryRunner {
             "SET cohash.answer_mode = exact, or make the table DISTRIBUTED REPLICATED.");
       }
       return new DisclosureGuard(plan)
-          .runQuery(() -> runWaves(plan, pinned, AnswerMode.EXACT, 100, deadlineNanos, _ -> {}))
+          .runQuery(
+              () ->
+                  runWaves(
+                      plan,
+                      pinned,
+                      AnswerMode.EXACT,
+                      100,
+                      deadlineNanos,
+                      new QueryProfile(false),
+                      _ -> {}))
           .rows();
     };
   }
@@ -277,11 +291,18 @@ public final class QueryRunner {
                         ShuffleCosts.forCluster(state.nodes().size()))));
     if (analyze) {
       long startNanos = System.nanoTime();
-      Answer answer = executeWithSettings(plan, pinned, receiptNanos);
+      QueryProfile profile = new QueryProfile(new DisclosureGuard(plan).allowsProfile());
+      Answer answer = analyzeQuery(plan, pinned, receiptNanos, profile);
+      long endNanos = System.nanoTime();
       answer.result().close();
       lines.add("Planning time: " + formatMillis(plannedNanos - receiptNanos));
       answer.rounds().forEach(round -> lines.add(formatRound(round)));
-      lines.add("Execution time: " + formatMillis(System.nanoTime() - startNanos));
+      lines.addAll(
+          profile.profilesOperators()
+              ? ProfilePrinter.formatProfile(profile, statementReceiptNanos)
+              : List.of(
+                  "Nodes and operators are not shown, because the role cannot read some keys."));
+      lines.add("Execution time: " + formatMillis(endNanos - startNanos));
       if (answer.label() != null) {
         lines.add(
             "Result: %d rows, %s"
@@ -289,6 +310,16 @@ public final class QueryRunner {
       }
     }
     return lines;
+  }
+
+  private Answer analyzeQuery(
+      QueryPlan plan, StateRead read, long receiptNanos, QueryProfile profile) {
+    analyzedProfile = profile;
+    try {
+      return executeWithSettings(plan, read, receiptNanos);
+    } finally {
+      analyzedProfile = null;
+    }
   }
 
   /**
@@ -567,8 +598,9 @@ public final class QueryRunner {
 
   private Answer executePlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
+    QueryProfile profile = analyzedProfile == null ? new QueryProfile(false) : analyzedProfile;
     Function<Consumer<String>, Answer> execution =
-        listener -> runWaves(plan, read, mode, samplePercent, deadlineNanos, listener);
+        listener -> runWaves(plan, read, mode, samplePercent, deadlineNanos, profile, listener);
     return plan.readsUserTable()
         ? monitoring
             .getQueryLog()
@@ -578,6 +610,7 @@ public final class QueryRunner {
                 statementSql,
                 statementReceiptNanos,
                 samplePercent,
+                new DisclosureGuard(plan).allowsProfile() ? profile : null,
                 listener ->
                     memory.runQuery(
                         () -> estimateResultBytes(plan, read.state(), samplePercent, deadlineNanos),
@@ -601,6 +634,7 @@ public final class QueryRunner {
       AnswerMode mode,
       double samplePercent,
       long deadlineNanos,
+      QueryProfile profile,
       Consumer<String> timelineListener) {
     ClusterState state = read.state();
     Catalog catalog = selectReliableCatalog(state, plan);
@@ -635,7 +669,8 @@ public final class QueryRunner {
             user,
             samplePercent / 100,
             !QueryExecutor.allowsApproximation(plan, mode),
-            QueryBudget.fromDeadline(deadlineNanos));
+            QueryBudget.fromDeadline(deadlineNanos),
+            profile);
     long scannedRowCount =
         demand.requiresExact() && plan.readsUserTable()
             ? runPlanningStep(

@@ -96,7 +96,8 @@ class QueryHistoryTest {
             null,
             "6 not sampled, 1 down",
             sql,
-            null),
+            null,
+            "Round at 20.0 ms, on all data: took 480.0 ms"),
         20,
         new HistoryEntry.Work(480, 2, 3, 100, Set.of(MissingReason.DOWN, MissingReason.SAMPLED)));
   }

@@ -10,6 +10,7 @@ import dev.cohash.common.plan.FragmentSignature;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.attempt.Requester;
 import dev.cohash.dispatch.coordinator.Dispatch.Outcome;
+import dev.cohash.dispatch.profile.RangeMeter;
 import dev.cohash.dispatch.profile.RoundProfile;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.RangeRequest;
@@ -222,11 +223,13 @@ final class QueryRounds {
             .startDispatch(sampleDivisor);
     rangeMerges.add(merge);
     var _ = merge.whenComplete((_, _) -> rangeMerges.removeIf(CompletableFuture::isDone));
-    return merge.thenApply(
-        result -> {
-          lostHolders.addAll(result.lostHolders());
-          return result;
-        });
+    return new RangeMeter(demand.profile(), state, eventLoop)
+        .recordRound(RoundProfile.Scope.MERGE, merge)
+        .thenApply(
+            result -> {
+              lostHolders.addAll(result.lostHolders());
+              return result;
+            });
   }
 
   /** Stops the work on the nodes, and fails running and later rounds with {@code exception}. */

@@ -139,6 +139,7 @@ final class QueryShuffles implements ShuffleRunner {
             state,
             nodes,
             demand.user(),
+            demand.profile(),
             lostNodeIds::addFirst,
             this::recordFailedLinks,
             this::recordDiskFailure);

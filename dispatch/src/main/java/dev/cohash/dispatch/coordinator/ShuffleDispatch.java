@@ -27,6 +27,9 @@ import dev.cohash.dispatch.exchange.OpenExchange;
 import dev.cohash.dispatch.exchange.ReadPage;
 import dev.cohash.dispatch.exchange.RenewExchanges;
 import dev.cohash.dispatch.exchange.WriterReceipt;
+import dev.cohash.dispatch.profile.QueryProfile;
+import dev.cohash.dispatch.profile.RangeMeter;
+import dev.cohash.dispatch.profile.RoundProfile;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.rpc.Address;
@@ -94,6 +97,7 @@ final class ShuffleDispatch {
   private final Set<Address> aggregators;
   private final List<Integer> nodeIds;
   private final String user;
+  private final QueryProfile profile;
   private final IntConsumer lossListener;
   private final Consumer<FailedLinks> linkFailureListener;
   private final IntPredicate diskFailureListener;
@@ -133,6 +137,7 @@ final class ShuffleDispatch {
       ClusterState state,
       ShuffleNodes nodes,
       String user,
+      QueryProfile profile,
       IntConsumer lossListener,
       Consumer<FailedLinks> linkFailureListener,
       IntPredicate diskFailureListener) {
@@ -141,6 +146,7 @@ final class ShuffleDispatch {
     cells = nodes.cells();
     aggregators = nodes.aggregators();
     this.user = user;
+    this.profile = profile;
     this.lossListener = lossListener;
     this.linkFailureListener = linkFailureListener;
     this.diskFailureListener = diskFailureListener;
@@ -237,6 +243,7 @@ final class ShuffleDispatch {
     List<GenerationId> inputIds = exchangeIds.stream().map(id -> getGeneration(id).id()).toList();
     List<Generation.Route> routes = getGeneration(exchangeIds.getFirst()).computeRoutes();
     long taskId = requester.getRandom().nextLong();
+    RangeMeter meter = new RangeMeter(profile, state, eventLoop);
     Map<Integer, CompletableFuture<T>> results = new HashMap<>();
     Map<Integer, Queue<Supplier<CompletableFuture<?>>>> queues = new TreeMap<>();
     fragmentsByRange.forEach(
@@ -251,7 +258,7 @@ final class ShuffleDispatch {
                       results.computeIfAbsent(
                           rangeIndex,
                           _ ->
-                              sendRequest(nodeId, request, FIRST_RANGE_TIMEOUT)
+                              requestRange(nodeId, request, meter)
                                   .thenCompose(
                                       response ->
                                           decoder.apply(
@@ -265,12 +272,25 @@ final class ShuffleDispatch {
           int requestCount = Math.min(maxRequestCount, coreCounts.getOrDefault(nodeId, 1));
           IntStream.range(0, requestCount).forEach(_ -> senders.add(drainQueue(queue)));
         });
-    return awaitAll(senders)
+    return meter
+        .recordRound(RoundProfile.Scope.EXCHANGE, awaitAll(senders))
         .thenApply(
             _ ->
                 fragmentsByRange.keySet().stream()
                     .map(rangeIndex -> requireNonNull(results.get(rangeIndex)).join())
                     .toList());
+  }
+
+  private CompletableFuture<ConsumeRange.Response> requestRange(
+      int nodeId, ConsumeRange request, RangeMeter meter) {
+    long requestNanos = eventLoop.getTimeNanos();
+    return sendRequest(nodeId, request, FIRST_RANGE_TIMEOUT)
+        .thenApply(
+            response -> {
+              meter.recordResponse(
+                  getAddress(nodeId), requestNanos, response.rows().length, response.timings());
+              return response;
+            });
   }
 
   /** Any thread may call the results. */
@@ -490,7 +510,8 @@ final class ShuffleDispatch {
         state.manifest().loadVersion(),
         state.manifest().replicated().contentId(),
         true,
-        new SchedulingPolicy(queryId, user, SchedulingPolicy.Goal.REQUIRE_EXACT, 0, 1));
+        new SchedulingPolicy(queryId, user, SchedulingPolicy.Goal.REQUIRE_EXACT, 0, 1),
+        profile.profilesOperators());
   }
 
   private Generation getGeneration(long exchangeId) {

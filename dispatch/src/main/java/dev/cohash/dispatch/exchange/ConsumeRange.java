@@ -1,9 +1,12 @@
 package dev.cohash.dispatch.exchange;
 
+import dev.cohash.common.codec.Ignorable;
 import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.dispatch.protocol.Timings;
 import dev.cohash.rpc.Bulk;
 import dev.cohash.rpc.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a fragment once on the consumer of a range. The fragment may scan replicated tables and have
@@ -22,7 +25,8 @@ public record ConsumeRange(
    *
    * @param rows an encoded batch, without rows if there are {@code pages}
    * @param pages the requests that read a large result, in its order
+   * @param timings with the operators of this range, and the usage of all ranges of its task
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Response(byte[] rows, List<ReadPage> pages) {}
+  public record Response(byte[] rows, List<ReadPage> pages, @Ignorable @Nullable Timings timings) {}
 }

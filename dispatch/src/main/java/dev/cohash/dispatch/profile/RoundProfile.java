@@ -32,7 +32,11 @@ public record RoundProfile(
     /** The partitions that a filter names. */
     PRUNED,
     /** Only replicated tables. */
-    REPLICATED;
+    REPLICATED,
+    /** The ranges of an exchange. */
+    EXCHANGE,
+    /** The results that nodes hold of an earlier round. It has no timings of nodes. */
+    MERGE;
 
     /** Returns the scope of a round that reads partitions. */
     public static Scope classifyRound(boolean isPruned, boolean isWholeSample) {
@@ -54,6 +58,17 @@ public record RoundProfile(
       attempts.addAll(meter.listTimings(startNanos, nowNanos));
       operators.addAll(meter.mergeOperators());
     }
+    return fromAttempts(scope, startNanos, nowNanos, isCanceled, attempts, operators, state);
+  }
+
+  static RoundProfile fromAttempts(
+      Scope scope,
+      long startNanos,
+      long nowNanos,
+      boolean isCanceled,
+      List<AttemptTiming> attempts,
+      List<OperatorProfile> operators,
+      ClusterState state) {
     long elapsedNanos = nowNanos - startNanos;
     return new RoundProfile(
         scope,

@@ -61,7 +61,7 @@ final class SimulatedShuffleNode {
     NodeExchange exchange = exchanges.getGeneration(request.inputIds().getFirst()).exchange();
     return requireNonNull(exchange.getRanges().get(request.rangeIndex()))
         .thenCompose(rows -> writeRows(request.task(), decodeRows(rows)))
-        .thenApply(rows -> new ConsumeRange.Response(rows.toBytes(), List.of()));
+        .thenApply(rows -> new ConsumeRange.Response(rows.toBytes(), List.of(), null));
   }
 
   private Batch decodeRows(EncodedRows encoded) {

@@ -118,6 +118,9 @@ public final class OperatorProfiler {
    * own, whose work counts in the operator above them.
    */
   public synchronized List<OperatorProfile> listProfiles() {
+    if (allCounters.isEmpty()) {
+      return List.of();
+    }
     Set<PlanNode> inputNodes = Sets.newIdentityHashSet();
     allCounters.forEach(counters -> collectInputs(counters.node, inputNodes));
     return OperatorProfile.mergeTrees(

@@ -216,10 +216,12 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
       @Nullable Replica replicated,
       MemoryAccount jobMemory,
       SpillSpace spillSpace,
-      Consumer<byte[]> pageConsumer) {
+      Consumer<byte[]> pageConsumer,
+      OperatorProfiler profiler) {
     Task task = request.task();
     MemoryAccount memory = jobMemory.openChild();
-    ExecutionContext context = ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
+    ExecutionContext context =
+        ExecutionContext.createSerial(() -> passCheckpoint(worker), memory).withProfiler(profiler);
     Supplier<byte[]> computation =
         () -> {
           OutOfMemoryHandler.runSharedUpdate(worker::startUnit);
@@ -245,7 +247,8 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           OutOfMemoryHandler.runSharedUpdate(worker::finishStep).join();
           return rows.toPackedBytes();
         };
-    return submitComputation(memory, computation, workers).whenComplete((_, _) -> memory.close());
+    return submitComputation(memory, () -> worker.getWorkCounter().runCounted(computation), workers)
+        .whenComplete((_, _) -> memory.close());
   }
 
   /** Returns the rows of {@code producer}, or their receipt if {@code sink} is not null. */

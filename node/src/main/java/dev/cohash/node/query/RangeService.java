@@ -14,9 +14,11 @@ import dev.cohash.dispatch.node.QueryBackend;
 import dev.cohash.dispatch.node.QueryService;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.dispatch.protocol.Timings;
 import dev.cohash.dispatch.scheduler.CoreScheduler;
 import dev.cohash.dispatch.scheduler.Job;
 import dev.cohash.dispatch.scheduler.StepQueue;
+import dev.cohash.engine.profile.OperatorProfiler;
 import dev.cohash.engine.slice.EncodedRows;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
@@ -89,6 +91,7 @@ public final class RangeService {
   /** A request that is repeated while its range runs shares that execution. */
   private CompletableFuture<ConsumeRange.Response> handleRequest(ConsumeRange request) {
     RangeKey key = new RangeKey(request.task().id(), request.rangeIndex());
+    long receiptNanos = eventLoop.getTimeNanos();
     return runningRanges
         .computeIfAbsent(
             key,
@@ -96,7 +99,7 @@ public final class RangeService {
                 backend
                     .awaitVersion(request.task().loadVersion())
                     .handleAsync((_, _) -> request, eventLoop)
-                    .thenCompose(this::consumeRange))
+                    .thenCompose(_ -> consumeRange(request, receiptNanos)))
         .whenCompleteAsync((_, _) -> runningRanges.keySet().remove(key), eventLoop);
   }
 
@@ -110,7 +113,8 @@ public final class RangeService {
     return new ReadPage.Response(requireNonNull(file.readBlock(request.offset())));
   }
 
-  private CompletableFuture<ConsumeRange.Response> consumeRange(ConsumeRange request) {
+  private CompletableFuture<ConsumeRange.Response> consumeRange(
+      ConsumeRange request, long receiptNanos) {
     List<CompletableFuture<EncodedRows>> ranges =
         request.inputIds().stream()
             .map(id -> exchanges.getGeneration(id).exchange().getRanges())
@@ -122,12 +126,16 @@ public final class RangeService {
             .toList();
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture<?>[]::new))
         .thenCompose(
-            _ -> enqueueRange(request, ranges.stream().map(CompletableFuture::join).toList()));
+            _ ->
+                enqueueRange(
+                    request, ranges.stream().map(CompletableFuture::join).toList(), receiptNanos));
   }
 
   private CompletableFuture<ConsumeRange.Response> enqueueRange(
-      ConsumeRange request, List<EncodedRows> ranges) {
+      ConsumeRange request, List<EncodedRows> ranges, long receiptNanos) {
     Task task = request.task();
+    long blockedNanos = eventLoop.getTimeNanos() - receiptNanos;
+    OperatorProfiler profiler = OperatorProfiler.createProfiler(task.profilesOperators());
     RangeJob job =
         jobs.computeIfAbsent(
             new JobKey(request.inputIds().getFirst(), task.id()), key -> createJob(key, task));
@@ -146,7 +154,14 @@ public final class RangeService {
             new int[] {0},
             worker ->
                 backend.consumeRange(
-                    worker, request, ranges, replicated, job.memory, spillSpace, pageConsumer));
+                    worker,
+                    request,
+                    ranges,
+                    replicated,
+                    job.memory,
+                    spillSpace,
+                    pageConsumer,
+                    profiler));
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     job.results.put(queue, result);
     var _ =
@@ -166,7 +181,17 @@ public final class RangeService {
     scheduler.assignCores();
     resultFiles.put(resultId, file);
     job.resultIds.add(resultId);
-    return result.thenApply(rows -> new ConsumeRange.Response(rows, pages));
+    return result.thenApply(
+        rows ->
+            new ConsumeRange.Response(
+                rows,
+                pages,
+                new Timings(
+                    eventLoop.getTimeNanos() - receiptNanos,
+                    blockedNanos,
+                    scheduler.getUsage(job.job),
+                    List.of(),
+                    profiler.listProfiles())));
   }
 
   private RangeJob createJob(JobKey key, Task task) {

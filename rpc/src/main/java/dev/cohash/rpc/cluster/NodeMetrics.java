@@ -2,6 +2,7 @@ package dev.cohash.rpc.cluster;
 
 import dev.cohash.common.codec.Ignorable;
 import dev.cohash.rpc.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The resource use of a data node's process.
@@ -11,6 +12,7 @@ import dev.cohash.rpc.Request;
  *     diskSizeBytes}
  * @param spillBytes of the spill files that exist
  * @param spillWrittenBytes of all spill files since the process started
+ * @param machine null if the operating system does not report it
  */
 public record NodeMetrics(
     long uptimeSeconds,
@@ -20,7 +22,23 @@ public record NodeMetrics(
     long diskAvailableBytes,
     long diskSizeBytes,
     @Ignorable long spillBytes,
-    @Ignorable long spillWrittenBytes) {
+    @Ignorable long spillWrittenBytes,
+    @Ignorable @Nullable MachineTimes machine) {
+  /**
+   * How the cores on which the process may run have spent their time, for all processes, since the
+   * machine started.
+   *
+   * @param systemSeconds in the kernel, with its interrupts
+   * @param stealSeconds taken by the host of a virtual machine
+   */
+  public record MachineTimes(
+      int coreCount,
+      double userSeconds,
+      double systemSeconds,
+      double iowaitSeconds,
+      double stealSeconds,
+      double idleSeconds) {}
+
   /** Asks a node for its current metrics. */
   public record Read() implements Request<NodeMetrics> {}
 }

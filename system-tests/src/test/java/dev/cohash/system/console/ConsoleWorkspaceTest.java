@@ -65,6 +65,8 @@ class ConsoleWorkspaceTest {
         .singleElement()
         .asString()
         .contains("4 of 8 partitions: 4 not sampled", "the sample to 50", " ms on the nodes");
+    page.findElement("#query-history .profile summary").click();
+    page.awaitText("#query-history .profile", "Finished on half after");
 
     page.findElement("#query-history button").click();
     assertThat(page.getEditorText()).isEqualTo(SAMPLED_SQL);

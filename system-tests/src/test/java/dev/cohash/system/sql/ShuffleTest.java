@@ -113,6 +113,20 @@ final class ShuffleTest {
   }
 
   @Test
+  void explainAnalyzeCountsTheRowsOfAJoinOnTheRanges() throws SQLException {
+    String join = "FROM sales s JOIN offers o USING (price)";
+    String rowCount = Sql.queryColumn(reference, "SELECT count(*) " + join).getFirst();
+    String profile =
+        String.join(
+            "\n",
+            Sql.queryColumn(connection, "EXPLAIN ANALYZE SELECT sum(s.id * o.id::bigint) " + join));
+    assertThat(profile)
+        .containsPattern(
+            "(?s)on the rows of an exchange: took.*The last was node.*-> Join INNER[^\\n]*\\[%s rows"
+                .formatted(rowCount));
+  }
+
+  @Test
   void sampleOfAJoinHasBounds() throws SQLException {
     String sql = "SELECT count(*) FROM sales JOIN offers USING (price)";
     try (Connection sampled = cluster.openConnection()) {
