@@ -14,6 +14,7 @@ import dev.cohash.bench.peak.PeakScenario;
 import dev.cohash.bench.peak.PeakTarget;
 import dev.cohash.bench.peak.RecordedRun;
 import dev.cohash.bench.peak.RemoteTarget;
+import dev.cohash.bench.peak.TimeReport;
 import dev.cohash.cli.Subcommand;
 import dev.cohash.demo.TemporaryCluster;
 import dev.cohash.demo.retail.RetailGenerator;
@@ -132,9 +133,12 @@ public final class BenchCommand implements Subcommand {
         run.writeFile(recordFile);
       }
       Optional<PeakReport> report = scenario.checkRun(run);
-      return report.isEmpty()
-          ? 0
-          : report.get().printReport(commandSpec.commandLine().getOut(), queryLogFile);
+      PrintWriter output = commandSpec.commandLine().getOut();
+      if (report.isEmpty()) {
+        output.println(TimeReport.formatReport(run));
+        return 0;
+      }
+      return report.get().printReport(output, queryLogFile);
     }
   }
 }

@@ -85,9 +85,7 @@ public final class PeakReport {
                   query.answer() == null ? 0 : query.answer().includedPartitionCount(),
                   check == null ? 0 : check.getIntervalCount(),
                   check == null ? 0 : check.getCoveringIntervalCount(),
-                  query.error() == null
-                      ? ""
-                      : query.error().substring(0, query.error().indexOf(' ')),
+                  query.getSqlState(),
                   query.getIncludedShare(),
                   check == null ? "" : check.getMedianHalfWidth()));
     }
@@ -124,6 +122,8 @@ public final class PeakReport {
             .toList());
     addList(sections, "Failed loads", run.loadFailures());
     addList(sections, "BROKEN PROMISES", violations);
+    sections.add(UselessAnswers.formatCauses(outcomes).toString());
+    sections.add(TimeReport.formatReport(run));
     sections.add(formatSummary().toString());
     return String.join("\n", sections);
   }

@@ -53,6 +53,7 @@ public final class PeakScenario {
           () -> 0);
       progress.printf("Measuring for %d s%n", options.durationSeconds);
       ClusterCounters before = ClusterCounters.readCounters(cluster);
+      RunTimings.Start timingStart = RunTimings.Start.readStart(cluster.getSqlUrls());
       List<QueryRecord> records = sendQueriesUnderFaults(driver, loader, faultLog, random);
       ClusterCounters after = ClusterCounters.readCounters(cluster);
       return new RecordedRun(
@@ -72,7 +73,8 @@ public final class PeakScenario {
           loader.getLatencies(),
           loader.getFailures(),
           after.getTotalsSince(before),
-          after.getCpuTimeSince(before));
+          after.getCpuTimeSince(before),
+          timingStart.readTimings());
     }
   }
 

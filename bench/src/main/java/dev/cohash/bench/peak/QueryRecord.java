@@ -21,6 +21,11 @@ public record QueryRecord(
     return answer != null && answer.exact();
   }
 
+  /** Returns the SQLSTATE of the error, and an empty text for an answer. */
+  String getSqlState() {
+    return error == null ? "" : error.substring(0, error.indexOf(' '));
+  }
+
   /** Returns the share of all buckets that the answer counts, and 0 for an error. */
   public double getIncludedShare() {
     return answer == null ? 0 : answer.getIncludedShare();

@@ -32,7 +32,8 @@ public record RecordedRun(
     List<Duration> loadLatencies,
     List<String> loadFailures,
     ClusterCounters.Totals totals,
-    Duration cpuTime) {
+    Duration cpuTime,
+    RunTimings timings) {
   static RecordedRun readFile(Path file) throws IOException {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
       return Cbor.decodeValue(input.readAllBytes(), RecordedRun.class);

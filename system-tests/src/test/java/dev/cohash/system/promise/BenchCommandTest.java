@@ -31,6 +31,10 @@ class BenchCommandTest {
             "--record=" + recordFile);
 
     assertThat(report).containsPattern("Queries submitted\\W+[1-9]");
+    assertThat(report)
+        .containsPattern("coordinators still list\\W+([1-9]\\d*); [1-9]")
+        .containsPattern("Rounds on all data[^|]*\\W+[1-9]")
+        .contains("Useless answers, by cause");
     assertThat(runCommand("bench", "check", recordFile.toString())).isEqualTo(report);
   }
 
