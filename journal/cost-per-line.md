@@ -12,7 +12,7 @@ The pricing mix saturates the cores at full depth. The targets were half the ari
 | Untuned workloads at 8 times DuckDB, no query slower | Rentals 3.1, with 5 slower; parcels (profiled) 4.4, with 3 slower | Not computed. The coordinator alone takes 9 to 65 ms a rental query. | 2.6 and 1.8 times | None on the rentals, which stay untuned. Exact sums of doubles (`cost_curve`) remain at 0.9. |
 | TPC-H at 4 times, no query slower | 2.4; q2 0.4 and q11 0.5 | The coordinator's 37 and 23 ms cap q2 and q11 at 1.7 and 2.7. | 1.6 times | SIMD probes of key bitmaps, and shorter runs: within the noise, [below](#a-third-attempt) |
 | Three shapes at 4 times ClickHouse 26.7 | At least 4.5, 8.5 and 3.5 | Not computed | 1.1 times on the subquery | None |
-| The rates of the slice | [The slice](../docs/performance.md#full-depth-slice) | Its nodes are 80 to 85% busy. | See there | |
+| The rates of the slice | [The slice](../docs/performance.md#at-scale) | Its nodes are 80 to 85% busy. | See there | |
 
 Materialized views, real indexes, stored page checksums, text compression and shared scans were not built. The sections below are in the order of the work.
 

@@ -2,7 +2,7 @@
 
 Four nodes (8 vCPUs, 32 GiB, default options) hold 8 partitions of 125 million lines with two split customers. One more such machine
 runs the coordinator and the benchmark. The machines are virtual and share their hosts: eight busy vCPUs do the work of five to seven,
-and the same query's CPU differs by a third between machines. Current figures are in [docs/performance.md](../docs/performance.md#full-depth-slice).
+and the same query's CPU differs by a third between machines. Current figures are in [docs/performance.md](../docs/performance.md#at-scale).
 
 ## Method of the trials
 Checking 744 answers against exact reruns took over 6 minutes, which made it useless for iteration. So the trials below recorded the
