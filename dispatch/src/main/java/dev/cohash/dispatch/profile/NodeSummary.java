@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public record NodeSummary(
     double slowdown,
     long coreNanos,
     long resultBytes) {
+  private static final int MIN_SAMPLE_SIZE = 100;
 
   /** The times by which half, 90% and all of the nodes had passed a point. */
   public record Percentiles(long halfNanos, long ninetyPercentNanos, long lastNanos) {
@@ -113,7 +115,7 @@ public record NodeSummary(
   }
 
   private static double computeSlowdown(List<NodeRun> nodes) {
-    double median = computeMedian(nodes, NodeSummary::getNanosPerWork);
+    double median = computeMedian(sampleNodes(nodes), NodeSummary::getNanosPerWork);
     return median == 0
         ? 1
         : nodes.stream().mapToDouble(NodeSummary::getNanosPerWork).max().orElse(median) / median;
@@ -128,7 +130,8 @@ public record NodeSummary(
       case REPLICA_HEDGE -> LastCause.REPLICA_HEDGE;
       case NODE_HEDGE -> LastCause.NODE_HEDGE;
       case FIRST, WARM_UP ->
-          compareWithOthers(last, nodes.stream().filter(node -> !node.equals(last)).toList());
+          compareWithOthers(
+              last, sampleNodes(nodes).stream().filter(node -> !node.equals(last)).toList());
     };
   }
 
@@ -158,6 +161,14 @@ public record NodeSummary(
       }
     }
     return cause;
+  }
+
+  /** Returns evenly spaced nodes, enough for a median. */
+  private static List<NodeRun> sampleNodes(List<NodeRun> nodes) {
+    int stride = Math.max(1, nodes.size() / MIN_SAMPLE_SIZE);
+    return IntStream.range(0, nodes.size() / stride)
+        .mapToObj(index -> nodes.get(index * stride))
+        .toList();
   }
 
   private static double getNanosPerWork(NodeRun node) {
