@@ -5,10 +5,14 @@ import static dev.cohash.storage.RetailRows.LINES;
 import static dev.cohash.storage.RetailRows.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
@@ -52,6 +56,37 @@ class CorrectionTest {
       }
       assertThat(maxSetCount).isEqualTo(2);
       RetailModel.assertDigest(getSnapshot(store), model.computeDigest());
+    }
+  }
+
+  @Test
+  void anUpdateOfCustomersKeepsTheirOrders() {
+    try (ReplicaStore store = loadRuns()) {
+      List<Extent> runs = getSnapshot(store).getVersion().runs();
+      long statisticsByteCount = getSnapshot(store).getVersion().statistics().length();
+      Predicate<List<Object>> isSelected = row -> row.getFirst().hashCode() % 10 == 0;
+      assertThat(measureWrittenBytes(store, model.updateRows(CUSTOMERS, _ -> true, _ -> {})))
+          .isEqualTo(statisticsByteCount);
+      for (String segment : List.of("lapsed", "returned")) {
+        Delta delta = model.updateRows(CUSTOMERS, isSelected, row -> row.set(1, segment));
+        assertThat(measureWrittenBytes(store, delta) - statisticsByteCount)
+            .isLessThan(20 * delta.statistics().getTable(CUSTOMERS).rowCount());
+      }
+      assertThat(getSnapshot(store).getVersion().runs()).isEqualTo(runs);
+      assertThat(getSnapshot(store).getVersion().deletions()).isEmpty();
+      assertThat(getSnapshot(store).getVersion().getPatches(runs.getFirst())).hasSize(1);
+      RetailModel.assertDigest(getSnapshot(store), model.computeDigest());
+    }
+  }
+
+  @Test
+  void aPurgeErasesTheValuesThatAPatchReplaced() throws IOException {
+    try (ReplicaStore store = loadRuns()) {
+      loadDelta(store, model.updateRows(CUSTOMERS, _ -> true, row -> row.set(2, "secret")));
+      loadDelta(store, model.updateRows(CUSTOMERS, _ -> true, row -> row.set(2, "erased")));
+      assertThat(readDataFiles()).contains("region 1");
+      store.purgeReplicas(Long.MAX_VALUE, Map.of());
+      assertThat(readDataFiles()).contains("erased").doesNotContain("region 1", "secret");
     }
   }
 
@@ -143,5 +178,13 @@ class CorrectionTest {
 
   private PartitionSnapshot getSnapshot(ReplicaStore store) {
     return loader.getSnapshot(store, 0);
+  }
+
+  private String readDataFiles() throws IOException {
+    StringBuilder content = new StringBuilder();
+    for (Path file : MoreFiles.listFiles(directory.resolve("data"))) {
+      content.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+    }
+    return content.toString();
   }
 }

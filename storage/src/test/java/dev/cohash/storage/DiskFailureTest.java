@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.delta.DeltaEncoder;
@@ -93,17 +95,19 @@ class DiskFailureTest {
       List<Delta> deltas = model.insertRows(4000);
       long byteCount = deltas.stream().mapToLong(delta -> delta.bytes().length).sum();
       loader.loadBatch(store, Map.of(0, deltas));
-      List<List<Object>> customers = model.getRows(TestSchema.CUSTOMERS);
+      List<List<Object>> orders = model.getRows(TestSchema.ORDERS);
+      // A row whose sort column changes cannot be patched.
+      orders.forEach(order -> order.set(2, LongEncoding.decodeValue(DataType.TIMESTAMP, 0)));
       IntConsumer stager =
           rowCount -> {
             Batch rows =
                 Batch.fromRows(
-                    model.getCatalog().getTable(TestSchema.CUSTOMERS).getColumnTypes(),
-                    customers.subList(0, rowCount));
+                    model.getCatalog().getTable(TestSchema.ORDERS).getColumnTypes(),
+                    orders.subList(0, rowCount));
             Delta upsert =
                 new DeltaEncoder(model.getCatalog(), Map.of())
                     .encodeDelta(
-                        Map.of(TestSchema.CUSTOMERS, rows), Set.of(TestSchema.CUSTOMERS), Map.of());
+                        Map.of(TestSchema.ORDERS, rows), Set.of(TestSchema.ORDERS), Map.of());
             try (StagingWriter writer = store.beginStaging(Long.MAX_VALUE)) {
               writer.appendDelta(0, upsert.bytes());
               writer.checkSpaceToApply();
@@ -112,7 +116,7 @@ class DiskFailureTest {
       disk.setReportedFreeByteCount(byteCount);
 
       stager.accept(1);
-      assertThatThrownBy(() -> stager.accept(customers.size()))
+      assertThatThrownBy(() -> stager.accept(orders.size()))
           .hasMessageContaining("applying the batch needs");
     }
   }

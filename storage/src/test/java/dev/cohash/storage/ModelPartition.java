@@ -104,6 +104,35 @@ final class ModelPartition {
         createRows(random.nextBoolean() ? maxRowCount : 0, newRows), upsertedTableIds, deletedKeys);
   }
 
+  /** Upserts rows in which only some columns change, or none, together with new rows. */
+  List<Delta> updateColumns(int maxRowCount) {
+    Map<Integer, List<List<Object>>> newRows = new HashMap<>();
+    for (int tableId : List.of(CUSTOMERS, ORDERS, LINES, RETURNS)) {
+      if (random.nextBoolean()) {
+        continue;
+      }
+      Table table = catalog.getTable(tableId);
+      ForeignKey parentKey = findParentKey(table);
+      List<Integer> columnIndexes =
+          table.listColumnIndexes().stream()
+              .filter(
+                  index ->
+                      !table.primaryKey().contains(index)
+                          && (parentKey == null || !parentKey.columnIndexes().contains(index))
+                          && random.nextBoolean())
+              .toList();
+      newRows.put(tableId, new ArrayList<>(chooseRows(table, 8 * maxRowCount)));
+      for (List<Object> row : newRows.get(tableId)) {
+        List<Object> values = createValues(table);
+        columnIndexes.stream()
+            .filter(_ -> random.nextBoolean())
+            .forEach(index -> row.set(index, values.get(index)));
+      }
+    }
+    Set<Integer> upsertedTableIds = Set.copyOf(newRows.keySet());
+    return encodeDeltas(createRows(random.nextInt(3) * 2, newRows), upsertedTableIds, Map.of());
+  }
+
   static List<Object> selectValues(List<Object> row, List<Integer> columnIndexes) {
     return columnIndexes.stream().map(row::get).toList();
   }

@@ -3,12 +3,15 @@ package dev.cohash.storage;
 import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.type.DataType;
 import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.replica.PartitionImport;
+import dev.cohash.storage.staging.StagingWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +30,7 @@ class RandomHistoryTest {
   private final TestDisk disk = new TestDisk();
   private final TestLoader loader = new TestLoader();
   private PartitionStatistics manifestStatistics = PartitionStatistics.EMPTY;
+  private long lastStepId = 1 << 20;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("seedCount", 18));
@@ -44,7 +48,7 @@ class RandomHistoryTest {
     ReplicaStore store = new ReplicaStore(directory, disk, policy);
     for (int step = 0; step < 30; step++) {
       int maxRowCount = random.nextInt(12) == 0 ? 2500 : 1 + random.nextInt(60);
-      switch (random.nextInt(12)) {
+      switch (random.nextInt(16)) {
         case 0 ->
             model.addColumn(
                 1 + random.nextInt(5),
@@ -57,6 +61,8 @@ class RandomHistoryTest {
         case 3, 4 -> store.compactReplicas();
         case 5, 6 -> compactDuringLoads(store, model, random);
         case 7, 8 -> loadBatch(store, model.changeRows(maxRowCount));
+        case 9, 10, 11 -> loadBatch(store, model.updateColumns(maxRowCount));
+        case 12 -> loadSteps(store, model);
         default -> loadBatch(store, model.insertRows(maxRowCount));
       }
       PartitionSnapshot snapshot = loader.getSnapshot(store, 0);
@@ -95,11 +101,34 @@ class RandomHistoryTest {
         _ -> {
           disk.setSyncListener(_ -> {});
           for (int count = 1 + random.nextInt(3); count > 0; count--) {
-            loadBatch(store, model.changeRows(30));
+            loadBatch(store, random.nextBoolean() ? model.changeRows(30) : model.updateColumns(30));
           }
         });
     store.compactReplicas();
     disk.setSyncListener(_ -> {});
+  }
+
+  /** Commits three steps in one batch, after reading each as a private version. */
+  private void loadSteps(ReplicaStore store, ModelPartition model) {
+    List<Delta> deltas = new ArrayList<>();
+    long contentId = loader.getContentId(0);
+    for (int stepIndex = 0; stepIndex < 3; stepIndex++) {
+      List<Delta> step = stepIndex == 1 ? model.changeRows(30) : model.updateColumns(30);
+      long stagingId = ++lastStepId;
+      try (StagingWriter writer = store.beginStaging(stagingId)) {
+        step.forEach(delta -> writer.appendDelta(0, delta.bytes()));
+        writer.finishStaging();
+      }
+      store.createPrivateVersions(stagingId, Map.of(0, contentId));
+      contentId = PartitionEntry.computePrivateContentId(contentId, stagingId);
+      assertMatchesModel(store.findSnapshot(0, contentId).orElseThrow(), model);
+      if (stepIndex > 0) {
+        deltas.add(new Delta(DeltaEncoder.encodeStepBoundary(), PartitionStatistics.EMPTY));
+      }
+      deltas.addAll(step);
+    }
+    manifestStatistics = store.findSnapshot(0, contentId).orElseThrow().getStatistics();
+    loader.loadBatch(store, Map.of(0, deltas));
   }
 
   private void loadBatch(ReplicaStore store, List<Delta> deltas) {

@@ -115,8 +115,8 @@ final class CompactionPolicy {
   }
 
   /**
-   * Returns the first run with a row that is deleted or of a dropped table, or with one of {@code
-   * droppedColumns} that is not erased; or else the run count.
+   * Returns the first run with a patch, with a row that is deleted or of a dropped table, or with
+   * one of {@code droppedColumns} that is not erased; or else the run count.
    */
   static int findFirstRunToPurge(
       PartitionSnapshot snapshot, Map<Integer, Set<Integer>> droppedColumns) {
@@ -124,6 +124,7 @@ final class CompactionPolicy {
     int runIndex = 0;
     while (runIndex < deletedCounts.length
         && deletedCounts[runIndex] == 0
+        && snapshot.getVersion().getPatches(snapshot.getVersion().runs().get(runIndex)).isEmpty()
         && snapshot.getRuns().get(runIndex).getSegments().stream()
             .noneMatch(segment -> hasDroppedValues(segment, droppedColumns))) {
       runIndex++;

@@ -207,6 +207,7 @@ public final class Compactor {
         version.partitionIndex(),
         version.state(),
         version.runs(),
+        version.patches(),
         Maps.toMap(version.deletions().keySet(), id -> snapshot.getDeletionLog(id).mergeSets(file)),
         version.statistics(),
         version.rootKeys());
@@ -215,7 +216,13 @@ public final class Compactor {
   private static List<Extent> listKeptExtents(
       PartitionSnapshot snapshot, int firstRunIndex, Erasure erasure) {
     List<Extent> extents = snapshot.getVersion().listExtents();
-    extents.subList(firstRunIndex, snapshot.getRuns().size()).clear();
+    List<Extent> rewrittenRuns = extents.subList(firstRunIndex, snapshot.getRuns().size());
+    List<Extent> rewrittenPatches =
+        rewrittenRuns.stream()
+            .flatMap(run -> snapshot.getVersion().getPatches(run).stream())
+            .toList();
+    rewrittenRuns.clear();
+    extents.removeAll(rewrittenPatches);
     if (erasure.statistics.hasReplacement(snapshot)) {
       extents.remove(snapshot.getVersion().statistics());
     }

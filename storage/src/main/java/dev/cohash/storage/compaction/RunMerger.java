@@ -2,10 +2,12 @@ package dev.cohash.storage.compaction;
 
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
+import com.google.common.collect.Maps;
 import dev.cohash.storage.bucket.BucketAssigner;
 import dev.cohash.storage.bucket.OrdinalMap;
 import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.bucket.SegmentSorter;
+import dev.cohash.storage.compaction.RewrittenRun.RewrittenSegment;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.file.IntArray;
@@ -21,6 +23,7 @@ import dev.cohash.storage.table.ParentReader;
 import dev.cohash.storage.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,7 +74,8 @@ final class RunMerger {
   private final Map<Integer, Set<Integer>> droppedColumns;
   private final DataFileWriter file;
   private final Scratch scratch;
-  private final List<Extent> runs;
+  private final List<Extent> keptExtents;
+  private final List<RewrittenRun> newRuns = new ArrayList<>();
   private final Map<Integer, Renumbering> renumberings = new HashMap<>();
 
   /** Null unless all of {@code runs} are in bucket order, and the next may be. */
@@ -91,7 +95,7 @@ final class RunMerger {
     this.droppedColumns = droppedColumns;
     this.file = file;
     this.scratch = scratch;
-    this.runs = new ArrayList<>(base.getVersion().runs().subList(0, firstRunIndex));
+    this.keptExtents = base.getVersion().runs().subList(0, firstRunIndex);
     List<Run> keptRuns = base.getRuns().subList(0, firstRunIndex);
     if (base.getBucketPolicy().isLarge(base, 0) && keptRuns.stream().allMatch(Run::isBucketed)) {
       assigner = new BucketAssigner(keptRuns);
@@ -124,10 +128,18 @@ final class RunMerger {
               .getDeletionLog(tableId)
               .translateOrdinals(renumbering.keptCount, renumbering::translateOrdinal, file));
     }
+    List<Extent> runs = new ArrayList<>(keptExtents);
+    Map<Extent, List<Extent>> patches =
+        new LinkedHashMap<>(Maps.toMap(keptExtents, version::getPatches));
+    for (RewrittenRun run : newRuns) {
+      runs.add(run.extent());
+      patches.put(run.extent(), run.writeLaterPatches(latest, file, scratch));
+    }
     return new PartitionVersion(
         version.partitionIndex(),
         version.state(),
         runs,
+        patches,
         deletions,
         version.statistics(),
         latest.getBucketPolicy().completeRootKeys(latest));
@@ -135,15 +147,18 @@ final class RunMerger {
 
   private void mergeRuns(PartitionSnapshot snapshot, int firstRunIndex) {
     RootKeys rootKeys = snapshot.getBucketPolicy().completeRootKeys(snapshot);
+    int startRunIndex = firstRunIndex;
     for (int endRunIndex : CompactionPolicy.groupRuns(snapshot, firstRunIndex)) {
-      writeRun(snapshot, countOrdinals(snapshot.getRuns().subList(0, endRunIndex)), rootKeys);
+      writeRun(snapshot, startRunIndex, endRunIndex, rootKeys);
+      startRunIndex = endRunIndex;
     }
   }
 
-  /**
-   * Merges the rows of each table that are not yet merged and precede its ordinal in {@code ends}.
-   */
-  private void writeRun(PartitionSnapshot snapshot, Map<Integer, Integer> ends, RootKeys rootKeys) {
+  /** Merges the runs {@code [startRunIndex, endRunIndex)} into one. */
+  private void writeRun(
+      PartitionSnapshot snapshot, int startRunIndex, int endRunIndex, RootKeys rootKeys) {
+    Map<Integer, Integer> ends = countOrdinals(snapshot.getRuns().subList(0, endRunIndex));
+    Map<Integer, RewrittenSegment> segments = new HashMap<>();
     List<TableLayout> layouts =
         snapshot.readLayouts().stream()
             .filter(
@@ -162,23 +177,30 @@ final class RunMerger {
             output -> {
               RunWriter run = new RunWriter(output);
               for (TableLayout layout : layouts) {
-                mergeTable(
-                    layout,
-                    snapshot.getTable(layout.tableId()),
-                    ends.getOrDefault(layout.tableId(), 0),
-                    rootKeys,
-                    run);
+                segments.put(
+                    layout.tableId(),
+                    mergeTable(
+                        layout,
+                        snapshot.getTable(layout.tableId()),
+                        ends.getOrDefault(layout.tableId(), 0),
+                        rootKeys,
+                        run));
               }
               if (!run.isEmpty()) {
                 run.finishRun();
               }
             });
     if (extent.length() > 0) {
-      runs.add(extent);
+      newRuns.add(
+          new RewrittenRun(
+              extent,
+              snapshot,
+              snapshot.getVersion().runs().subList(startRunIndex, endRunIndex),
+              segments));
     }
   }
 
-  private void mergeTable(
+  private RewrittenSegment mergeTable(
       TableLayout layout, TableSnapshot table, int end, RootKeys rootKeys, RunWriter run) {
     Renumbering renumbering = getRenumbering(layout.tableId());
     int start = renumbering.getOldCount();
@@ -204,6 +226,7 @@ final class RunMerger {
           .writeSegment(run, assigner, rootKeys, renumbering.newCount, map, tableScratch);
       renumbering.maps.add(map);
       renumbering.newCount += liveCount;
+      return new RewrittenSegment(layout, map, renumbering.newCount - liveCount, liveCount);
     }
   }
 

@@ -1,17 +1,13 @@
 package dev.cohash.storage.delta;
 
-import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.partition.PartitionSnapshot;
-import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.SegmentKind;
-import dev.cohash.storage.table.TableSnapshot;
-import java.util.Map;
 
 /**
  * The disk space that {@link DeltaApplier} needs for one partition, besides a copy of the deltas.
  *
- * @param retainedBytes remain in the data file: indexes and displaced rows
+ * @param retainedBytes remain in the data file: indexes, patches and displaced rows
  * @param temporaryBytes in temporary runs, until the partition is written
  * @param sortedRowCount the rows that it sorts
  */
@@ -38,30 +34,15 @@ public record ApplySpace(long retainedBytes, long temporaryBytes, long sortedRow
             .sum());
   }
 
-  /**
-   * Returns the space for the rows of {@code base} that {@code step} displaces, which go through a
-   * temporary run.
-   */
+  /** Returns the space for the rows of {@code base} that {@code step} patches or displaces. */
   public static ApplySpace estimateDisplacedRows(
       PartitionSnapshot base, DeltaSet step, Scratch scratch) {
-    Map<Integer, Bitmap> splitRows =
-        new RootKeyUpdate(base, step.findRootKeys(base)).findNewlySplitRows();
-    if (splitRows.isEmpty() && !step.replacesParentOf(base.readLayouts())) {
+    if (!step.mayDisplaceRows()) {
       return NONE;
     }
-    long byteCount = 0;
-    long rowCount = 0;
-    for (Map.Entry<Integer, Bitmap> rows :
-        new RowRemoval(base, step, splitRows, scratch).getDisplacedRows().entrySet()) {
-      TableSnapshot table = base.getTable(rows.getKey());
-      for (int index = 0; index < table.getSegmentCount(); index++) {
-        Segment segment = table.getSegment(index);
-        int start = table.getSegmentStart(index);
-        byteCount += segment.estimateCopyBytes(rows.getValue(), start);
-        rowCount += rows.getValue().countBits(start, start + segment.getRowCount());
-      }
-    }
-    return new ApplySpace(byteCount, byteCount, rowCount);
+    RootKeyUpdate keyUpdate = new RootKeyUpdate(base, step.findRootKeys(base));
+    return new UpdatePlan(base, step, new RowRemoval(base, step, scratch), keyUpdate, scratch)
+        .estimateSpace();
   }
 
   public ApplySpace addSpace(ApplySpace other) {

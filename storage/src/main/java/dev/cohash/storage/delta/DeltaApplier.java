@@ -13,6 +13,7 @@ import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.file.IntArray;
+import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.key.KeyJoin;
 import dev.cohash.storage.key.KeySet;
@@ -22,27 +23,31 @@ import dev.cohash.storage.partition.PartitionVersion;
 import dev.cohash.storage.partition.ReplicaState;
 import dev.cohash.storage.partition.StatisticsCodec;
 import dev.cohash.storage.segment.RunWriter;
-import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Turns the deltas of one batch into the next version of one partition, which has one more run for
- * each step.
+ * Turns the deltas of one batch into the next version of one partition, which has at most one more
+ * run for each step.
  */
 public final class DeltaApplier {
   private final PartitionSnapshot base;
   private final DeltaSet deltas;
   private final Scratch scratch;
-  private final Map<Integer, Bitmap> deletedRows = new TreeMap<>();
+  private final RootKeyUpdate keyUpdate;
+  private final RowRemoval removal;
+  private final UpdatePlan plan;
+  private final Map<Integer, Bitmap> deletedRows;
 
   /** The new rows of each table written so far, with their final ordinals. */
   private final Map<Integer, KeyJoin.Target> writtenTables = new HashMap<>();
@@ -51,13 +56,27 @@ public final class DeltaApplier {
     this.base = base;
     this.deltas = deltas;
     this.scratch = scratch;
+    keyUpdate = new RootKeyUpdate(base, deltas.findRootKeys(base));
+    removal = new RowRemoval(base, deltas, scratch);
+    plan = new UpdatePlan(base, deltas, removal, keyUpdate, scratch);
+    deletedRows = plan.computeDeletedRows();
   }
 
   /**
    * Writes to {@code file} the version of {@code base} after all {@code steps}, of which there is
-   * at least one. A step reads the runs of its predecessors from temporary files.
+   * at least one. A step reads the runs of its predecessors from temporary files. Each page is
+   * verified as it is read, because its values may get a new checksum.
    */
   public static PartitionVersion applySteps(
+      PartitionSnapshot base,
+      List<DeltaSet> steps,
+      ReplicaState state,
+      Scratch scratch,
+      DataFileWriter file) {
+    return PageChecksums.runRead(() -> writeSteps(base, steps, state, scratch, file));
+  }
+
+  private static PartitionVersion writeSteps(
       PartitionSnapshot base,
       List<DeltaSet> steps,
       ReplicaState state,
@@ -84,14 +103,12 @@ public final class DeltaApplier {
   }
 
   private PartitionVersion writeVersion(ReplicaState state, DataFileWriter file) {
-    RootKeyUpdate keyUpdate = new RootKeyUpdate(base, deltas.findRootKeys(base));
-    RowRemoval removal = new RowRemoval(base, deltas, keyUpdate.findNewlySplitRows(), scratch);
+
     RootKeys rootKeys = keyUpdate.computeKeys(removal);
     PartitionStatistics statistics =
         base.getStatistics().merge(deltas.getStatistics().merge(removal.computeStatistics()));
-    deletedRows.putAll(removal.computeDeletedRows());
-    if (removal.hasDisplacedRows()) {
-      deltas.addRun(scratch.writeTemporaryFile(removal::writeDisplacedRows), "a temporary file");
+    if (plan.hasDisplacedRows()) {
+      deltas.addRun(scratch.writeTemporaryFile(plan::writeDisplacedRows), "a temporary file");
     }
     List<Extent> runs = new ArrayList<>(base.getVersion().runs());
     List<TableLayout> layouts = chooseLayouts();
@@ -108,7 +125,38 @@ public final class DeltaApplier {
                 StatisticsCodec.writeReplicaStatistics(
                     output, statistics, base.hasCompleteRemovedCounts()));
     return new PartitionVersion(
-        base.getPartitionIndex(), state, runs, deletions, statisticsExtent, rootKeys);
+        base.getPartitionIndex(),
+        state,
+        runs,
+        writePatches(file),
+        deletions,
+        statisticsExtent,
+        rootKeys);
+  }
+
+  /**
+   * Returns the patches of the new version. One is omitted once later ones have all its columns.
+   */
+  private Map<Extent, List<Extent>> writePatches(DataFileWriter file) {
+    Map<Extent, List<Extent>> patchesByRun = new LinkedHashMap<>(base.getVersion().patches());
+    for (RowComparison.Patch patch : plan.getPatches()) {
+      Extent run = base.findRun(patch.getTableId(), patch.segmentIndex());
+      List<Extent> patches = new ArrayList<>(patchesByRun.getOrDefault(run, List.of()));
+      Set<Integer> replacedColumns = new HashSet<>(patch.columnIndexes());
+      for (Extent older : base.getVersion().getPatches(run).reversed()) {
+        Segment segment = base.getPatchSegment(older);
+        if (segment.getTableId() == patch.getTableId()
+            && !replacedColumns.addAll(segment.listStoredColumns())) {
+          patches.remove(older);
+        }
+      }
+      try (Scratch patchScratch = scratch.openNested()) {
+        patches.add(
+            file.writeExtent(output -> patch.comparison().writePatch(patch, patchScratch, output)));
+      }
+      patchesByRun.put(run, patches);
+    }
+    return patchesByRun;
   }
 
   /**
@@ -118,7 +166,7 @@ public final class DeltaApplier {
     List<TableLayout> layouts = new ArrayList<>();
     for (int tableId : deltas.getTableIds()) {
       TableSnapshot newRows = selectNewRows(tableId);
-      if (newRows.getOrdinalCount() > 0 && !base.isTableDropped(tableId)) {
+      if (newRows.getLiveRowCount() > 0 && !base.isTableDropped(tableId)) {
         TableSnapshot stored = base.getTable(tableId);
         checkState(
             (long) stored.getOrdinalCount() + newRows.getOrdinalCount() <= Integer.MAX_VALUE,
@@ -137,7 +185,7 @@ public final class DeltaApplier {
   private void writeRun(List<TableLayout> layouts, RootKeys rootKeys, ByteOutput output) {
     long newRowCount =
         layouts.stream()
-            .mapToLong(layout -> selectNewRows(layout.tableId()).getOrdinalCount())
+            .mapToLong(layout -> selectNewRows(layout.tableId()).getLiveRowCount())
             .sum();
     boolean isBucketed =
         (base.isBucketed() || base.getRuns().isEmpty())
@@ -149,11 +197,10 @@ public final class DeltaApplier {
       TableSnapshot newRows = selectNewRows(layout.tableId());
       OrdinalMap map = new OrdinalMap(0, newRows.getOrdinalCount(), scratch);
       try (Scratch tableScratch = scratch.openNested()) {
-        IntArray ordinals = tableScratch.allocateInts(newRows.getOrdinalCount());
-        ordinals.fillWithIndexes();
+        IntArray ordinals = newRows.listLiveRows(0, newRows.getOrdinalCount(), tableScratch);
         IntArray parents =
             layout.hasParent()
-                ? resolveParents(layout, newRows, tableScratch)
+                ? resolveParents(layout, newRows, ordinals, tableScratch)
                 : tableScratch.allocateInts(0);
         boolean storesPadding =
             !layout.omittedKeySources().isEmpty()
@@ -185,21 +232,25 @@ public final class DeltaApplier {
     return targets;
   }
 
-  private IntArray resolveParents(TableLayout layout, TableSnapshot newRows, Scratch tableScratch) {
+  /** Returns the final parent ordinal of each of {@code ordinals}, which ascend. */
+  private IntArray resolveParents(
+      TableLayout layout, TableSnapshot newRows, IntArray ordinals, Scratch tableScratch) {
     IntArray parents =
         KeyJoin.findOrdinals(newRows, layout.parentKey(), listParentTargets(layout), tableScratch);
-    for (int ordinal = 0; ordinal < parents.getLength(); ordinal++) {
-      if (parents.getValue(ordinal) == KeySet.ABSENT) {
+    for (int index = 0; index < ordinals.getLength(); index++) {
+      int ordinal = ordinals.getValue(index);
+      parents.setValue(index, parents.getValue(ordinal));
+      if (parents.getValue(index) == KeySet.ABSENT) {
         throw new IllegalStateException(
             "new row %d of table %d has no parent in table %d of partition %d"
                 .formatted(
                     ordinal, layout.tableId(), layout.parentTableId(), base.getPartitionIndex()));
       }
     }
-    return parents;
+    return parents.sliceRange(0, ordinals.getLength());
   }
 
   private TableSnapshot selectNewRows(int tableId) {
-    return deltas.selectRows(tableId, SegmentKind.INSERTED, SegmentKind.UPSERTED);
+    return deltas.selectNewRows(tableId).deleteRows(plan.getAbsorbedUpserts(tableId));
   }
 }

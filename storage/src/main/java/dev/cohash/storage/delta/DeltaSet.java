@@ -156,6 +156,17 @@ public final class DeltaSet {
         .anyMatch(segment -> segment.getKind() != SegmentKind.INSERTED);
   }
 
+  /** Returns the upserted rows of one table, followed by the inserted ones. */
+  TableSnapshot selectNewRows(int tableId) {
+    List<Segment> segments = new ArrayList<>();
+    for (SegmentKind kind : List.of(SegmentKind.UPSERTED, SegmentKind.INSERTED)) {
+      segmentsByTableId.getOrDefault(tableId, List.of()).stream()
+          .filter(segment -> segment.getKind() == kind)
+          .forEach(segments::add);
+    }
+    return new TableSnapshot(segments, DeletedRows.NONE, null);
+  }
+
   /** Returns the rows of one table in the segments of some kinds. */
   public TableSnapshot selectRows(int tableId, SegmentKind... kinds) {
     List<Segment> segments = new ArrayList<>(segmentsByTableId.getOrDefault(tableId, List.of()));

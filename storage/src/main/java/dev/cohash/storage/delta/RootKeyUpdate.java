@@ -24,6 +24,10 @@ final class RootKeyUpdate {
     this.addedKeys = addedKeys;
   }
 
+  RootKeys getBaseKeys() {
+    return baseKeys;
+  }
+
   /**
    * Returns, by table id, the stored root rows whose children change buckets because of a split.
    */

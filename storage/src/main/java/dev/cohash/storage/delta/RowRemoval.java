@@ -1,21 +1,16 @@
 package dev.cohash.storage.delta;
 
-import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
-
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.storage.file.Bitmap;
-import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.key.KeyJoin;
 import dev.cohash.storage.key.RowIndex;
 import dev.cohash.storage.partition.PartitionSnapshot;
-import dev.cohash.storage.segment.PackedLongs;
-import dev.cohash.storage.segment.RunWriter;
 import dev.cohash.storage.segment.RunWriter.SegmentSource;
 import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.TableLayout;
@@ -29,16 +24,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The rows of a snapshot that the deletions and upserts of a batch affect. A row that an upsert
- * replaces gets a new ordinal, so its descendants are displaced: they are deleted and added again,
- * which keeps every join index valid and sorted without any indirection for readers.
- */
+/** The rows of a snapshot that a step deletes, with their descendants, or replaces by upserts. */
 public final class RowRemoval {
-  /** Disjoint sets of live rows of one table. */
+  /**
+   * Disjoint sets of live rows of one table.
+   *
+   * @param upsertMatches see {@link #findUpsertMatches}
+   */
   private record TableRemoval(
-      TableLayout layout, TableSnapshot table, Bitmap deleted, Bitmap replaced, Bitmap displaced) {
+      TableLayout layout,
+      TableSnapshot table,
+      Bitmap deleted,
+      Bitmap replaced,
+      @Nullable IntArray upsertMatches) {
     SegmentSource gatherRows(IntArray ordinals) {
       return index -> ColumnSources.gatherColumn(table, index, layout.types().get(index), ordinals);
     }
@@ -50,18 +50,10 @@ public final class RowRemoval {
   private final Map<Integer, TableRemoval> tables = new LinkedHashMap<>();
 
   public RowRemoval(PartitionSnapshot base, DeltaSet deltas, Scratch scratch) {
-    this(base, deltas, Map.of(), scratch);
-  }
 
-  /** Also displaces {@code movedRowsByTableId}, unless the batch deletes or replaces them. */
-  RowRemoval(
-      PartitionSnapshot base,
-      DeltaSet deltas,
-      Map<Integer, Bitmap> movedRowsByTableId,
-      Scratch scratch) {
     this.scratch = scratch;
     hasCompleteRemovedCounts = base.hasCompleteRemovedCounts();
-    if (deltas.removesRows() || !movedRowsByTableId.isEmpty()) {
+    if (deltas.removesRows()) {
       for (TableLayout layout : base.readLayouts()) {
         int tableId = layout.tableId();
         TableSnapshot table = base.findTable(tableId).orElse(null);
@@ -71,16 +63,30 @@ public final class RowRemoval {
         if (deltas.selectRows(tableId, SegmentKind.TRUNCATION).getOrdinalCount() > 0) {
           truncateTable(layout, table, base.getStatistics().getTable(tableId));
         } else {
-          addTable(layout, table, deltas, movedRowsByTableId.getOrDefault(tableId, new Bitmap()));
+          addTable(layout, table, deltas);
         }
       }
     }
   }
 
-  /** Returns the rows of a table that the batch deletes, as opposed to replacing or displacing. */
+  /** Returns the rows of a table that the batch deletes, as opposed to replacing. */
   Bitmap getDeletedRows(int tableId) {
     TableRemoval removal = tables.get(tableId);
     return removal == null ? new Bitmap() : removal.deleted;
+  }
+
+  Bitmap getReplacedRows(int tableId) {
+    TableRemoval removal = tables.get(tableId);
+    return removal == null ? new Bitmap() : removal.replaced;
+  }
+
+  /**
+   * Returns the result of {@link KeyJoin#findOrdinals} for the upserted rows, or null if several of
+   * them have the same key.
+   */
+  @Nullable IntArray findUpsertMatches(int tableId) {
+    TableRemoval removal = tables.get(tableId);
+    return removal == null ? null : removal.upsertMatches;
   }
 
   /** Returns the rows of {@link #getDeletedRows} as the live rows of a table, if there are any. */
@@ -126,91 +132,50 @@ public final class RowRemoval {
     return new PartitionStatistics(statistics.buildOrThrow());
   }
 
-  /** Returns, by table id, the ordinals that the batch frees. Omits the tables without any. */
-  Map<Integer, Bitmap> computeDeletedRows() {
-    Map<Integer, Bitmap> deletedRows = new LinkedHashMap<>();
-    tables.forEach(
-        (tableId, removal) ->
-            deletedRows.put(
-                tableId, Bitmap.createUnion(removal.deleted, removal.replaced, removal.displaced)));
-    deletedRows.values().removeIf(Bitmap::isEmpty);
-    return deletedRows;
-  }
-
-  /** By table id. */
-  Map<Integer, Bitmap> getDisplacedRows() {
-    return Maps.transformValues(tables, TableRemoval::displaced);
-  }
-
-  boolean hasDisplacedRows() {
-    return tables.values().stream().anyMatch(removal -> !removal.displaced.isEmpty());
-  }
-
-  /** Writes the displaced rows as the run of a delta that inserts them. */
-  void writeDisplacedRows(ByteOutput output) {
-    RunWriter run = new RunWriter(output);
-    for (TableRemoval removal : tables.values()) {
-      IntArray ordinals = removal.displaced.listBits(scratch);
-      run.writeSegment(
-          SegmentKind.INSERTED, removal.layout, ordinals.getLength(), removal.gatherRows(ordinals));
-    }
-    run.finishRun();
-  }
-
   private void truncateTable(TableLayout layout, TableSnapshot table, TableStatistics statistics) {
     Bitmap liveRows =
         table.getDeletedRows().copyToBitmap().computeComplement(table.getOrdinalCount());
-    tables.put(
-        layout.tableId(), new TableRemoval(layout, table, liveRows, new Bitmap(), new Bitmap()));
+    tables.put(layout.tableId(), new TableRemoval(layout, table, liveRows, new Bitmap(), null));
     truncatedTables.put(layout.tableId(), statistics);
   }
 
-  private void addTable(
-      TableLayout layout, TableSnapshot table, DeltaSet deltas, Bitmap movedRows) {
+  private void addTable(TableLayout layout, TableSnapshot table, DeltaSet deltas) {
     TableSnapshot deletedKeys = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_KEYS);
     TableSnapshot upsertedRows = deltas.selectRows(layout.tableId(), SegmentKind.UPSERTED);
     TableSnapshot deletedRows = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_ROWS);
     TableRemoval parent = tables.get(layout.parentTableId());
     if (parent == null
-        && movedRows.isEmpty()
         && deletedKeys.getOrdinalCount() == 0
         && deletedRows.getOrdinalCount() == 0
         && upsertedRows.getOrdinalCount() == 0) {
       return;
     }
-    Bitmap deleted = new Bitmap();
+    Bitmap deleted =
+        parent == null ? new Bitmap() : ParentReader.findChildren(table, parent.deleted);
     Bitmap replaced = new Bitmap();
-    Bitmap displaced = new Bitmap();
-    markKeys(table, deletedKeys, new Bitmap(), deleted);
+    Bitmap deletedByKey = new Bitmap();
+    markKeys(table, deletedKeys, new Bitmap(), deletedByKey);
+    deletedByKey.forEachWord(deleted::setBits);
     if (deletedRows.getOrdinalCount() > 0) {
       RowIndex.indexRows(deletedRows, scratch)
           .findMatches(table, (_, ordinal) -> deleted.setBit(ordinal));
     }
-    if (parent != null) {
-      markChildren(table, parent.deleted, new Bitmap(), deleted);
-    }
-    markKeys(table, upsertedRows, deleted, replaced);
-    for (int row = movedRows.findSetBit(0); row >= 0; row = movedRows.findSetBit(row + 1)) {
-      if (!deleted.isSet(row) && !replaced.isSet(row)) {
-        displaced.setBit(row);
-      }
-    }
-    if (parent != null) {
-      Bitmap movedParents = Bitmap.createUnion(parent.replaced, parent.displaced);
-      markChildren(table, movedParents, Bitmap.createUnion(deleted, replaced), displaced);
-    }
-    if (!deleted.isEmpty() || !replaced.isEmpty() || !displaced.isEmpty()) {
-      tables.put(layout.tableId(), new TableRemoval(layout, table, deleted, replaced, displaced));
+    IntArray matches = markKeys(table, upsertedRows, deleted, replaced);
+    if (!deleted.isEmpty() || !replaced.isEmpty()) {
+      tables.put(layout.tableId(), new TableRemoval(layout, table, deleted, replaced, matches));
     }
   }
 
   /**
    * Marks the live rows that have the primary key of a row of {@code source}, unless excluded. A
    * key that {@code source} repeats marks all its rows, of which a discard may have left several.
+   * Otherwise the result has the match of each row of {@code source}.
    */
-  private void markKeys(TableSnapshot table, TableSnapshot source, Bitmap excluded, Bitmap marked) {
+  @CanIgnoreReturnValue
+  private @Nullable IntArray markKeys(
+      TableSnapshot table, TableSnapshot source, Bitmap excluded, Bitmap marked) {
     if (source.getOrdinalCount() == 0) {
-      return;
+      return null;
     }
     List<KeyJoin.Target> targets = List.of(new KeyJoin.Target(table, ordinal -> ordinal));
     IntArray ordinals =
@@ -226,30 +191,7 @@ public final class RowRemoval {
     if (hasRepeatedKey) {
       markKeys(table.deleteRows(Bitmap.createUnion(marked)), source, excluded, marked);
     }
-  }
-
-  /** Marks the live rows whose parent is in {@code parents}, unless excluded. */
-  private static void markChildren(
-      TableSnapshot table, Bitmap parents, Bitmap excluded, Bitmap marked) {
-    if (parents.isEmpty()) {
-      return;
-    }
-    ParentReader reader = new ParentReader();
-    int[] children = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
-    for (int end = table.getOrdinalCount(), start; end > 0; end = start) {
-      start = table.getBlockGroupStart(end - 1);
-      if (end - start == PackedLongs.GROUP_ROW_COUNT
-          && !reader.mayHaveChildren(table, parents, start, end - start)) {
-        continue;
-      }
-      start = table.getBlockStart(end - 1);
-      int count = reader.selectChildren(table, parents, start, end - start, children);
-      for (int index = 0; index < count; index++) {
-        if (!excluded.isSet(children[index])) {
-          marked.setBit(children[index]);
-        }
-      }
-    }
+    return hasRepeatedKey ? null : ordinals;
   }
 
   private static TableStatistics negateStatistics(TableStatistics table) {

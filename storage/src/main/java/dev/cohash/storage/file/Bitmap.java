@@ -60,6 +60,13 @@ public final class Bitmap {
     }
   }
 
+  public Bitmap computeDifference(Bitmap excluded) {
+    Bitmap difference = new Bitmap();
+    forEachWord(
+        (wordIndex, word) -> difference.setBits(wordIndex, word & ~excluded.getWord(wordIndex)));
+    return difference;
+  }
+
   /** Returns the indexes below {@code bitCount} that are not in this set. */
   public Bitmap computeComplement(int bitCount) {
     Bitmap complement = new Bitmap();

@@ -30,6 +30,10 @@ public record IntArray(MemorySegment memory) {
     }
   }
 
+  public IntArray sliceRange(int start, int count) {
+    return new IntArray(memory.asSlice((long) start * Integer.BYTES, (long) count * Integer.BYTES));
+  }
+
   /** Sets each value to its index. */
   public void fillWithIndexes() {
     for (int index = 0, length = getLength(); index < length; index++) {

@@ -1,5 +1,7 @@
 package dev.cohash.storage.partition;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -29,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,13 @@ public final class PartitionSnapshot {
   private final PartitionVersion version;
   private final SnapshotContext context;
   private final List<Run> runs = new ArrayList<>();
+
+  /** The runs and their patches. */
+  private final Map<Extent, Run> runsByExtent = new HashMap<>();
+
+  /** By run. */
+  private final Map<Extent, List<Segment>> patchedSegments = new HashMap<>();
+
   private final Map<Extent, DeletionSet> deletionSets = new HashMap<>();
   private final Map<Integer, TableSnapshot> tables = new HashMap<>();
   private volatile @Nullable PartitionStatistics statistics;
@@ -55,18 +65,22 @@ public final class PartitionSnapshot {
     this.version = version;
     this.context = context;
     Map<Integer, List<Segment>> segmentsByTableId = new HashMap<>();
+    for (Extent extent :
+        Iterables.concat(version.runs(), Iterables.concat(version.patches().values()))) {
+      Run run = related == null ? null : related.runsByExtent.get(extent);
+      runsByExtent.put(
+          extent, run == null ? openRun(version.partitionIndex(), extent, context) : run);
+    }
     for (Extent extent : version.runs()) {
-      int runIndex = runs.size();
-      boolean isOpen =
-          related != null
-              && runIndex < related.runs.size()
-              && related.version.runs().get(runIndex).equals(extent);
-      Run run =
-          related != null && isOpen
-              ? related.runs.get(runIndex)
-              : openRun(version.partitionIndex(), extent, context);
-      runs.add(run);
-      for (Segment segment : run.getSegments()) {
+      runs.add(runsByExtent.get(extent));
+      List<Segment> segments =
+          related != null && related.version.getPatches(extent).equals(version.getPatches(extent))
+              ? related.patchedSegments.get(extent)
+              : null;
+      segments =
+          segments == null ? applyPatches(runs.getLast(), version.getPatches(extent)) : segments;
+      patchedSegments.put(extent, segments);
+      for (Segment segment : segments) {
         segmentsByTableId
             .computeIfAbsent(segment.getTableId(), _ -> new ArrayList<>())
             .add(segment);
@@ -87,7 +101,13 @@ public final class PartitionSnapshot {
   public static PartitionSnapshot createEmpty(int partitionIndex, SnapshotContext context) {
     return new PartitionSnapshot(
         new PartitionVersion(
-            partitionIndex, new ReplicaState(0, 0), List.of(), Map.of(), null, RootKeys.EMPTY),
+            partitionIndex,
+            new ReplicaState(0, 0),
+            List.of(),
+            Map.of(),
+            Map.of(),
+            null,
+            RootKeys.EMPTY),
         context,
         null);
   }
@@ -206,7 +226,7 @@ public final class PartitionSnapshot {
     if (isTableDropped(tableId)) {
       return Optional.empty();
     }
-    runs.forEach(Run::verifyDirectoryPages);
+    runsByExtent.values().forEach(Run::verifyDirectoryPages);
     return Optional.of(tables.getOrDefault(tableId, TableSnapshot.EMPTY));
   }
 
@@ -237,8 +257,7 @@ public final class PartitionSnapshot {
   /** Returns whether compaction removed rows of a table that the exporting store had dropped. */
   public boolean lacksRows(int tableId) {
     TableSnapshot table = tables.getOrDefault(tableId, TableSnapshot.EMPTY);
-    int deletedCount = table.getDeletedRows().countRows(0, table.getOrdinalCount());
-    return table.getOrdinalCount() - deletedCount != getStatistics().getTable(tableId).rowCount();
+    return table.getLiveRowCount() != getStatistics().getTable(tableId).rowCount();
   }
 
   /** Returns the tables that have rows and are not dropped, by id. */
@@ -269,8 +288,26 @@ public final class PartitionSnapshot {
     return version;
   }
 
+  /** Returns the runs without their patches. */
   public List<Run> getRuns() {
     return runs;
+  }
+
+  public Segment getPatchSegment(Extent patch) {
+    return requireNonNull(runsByExtent.get(patch)).getSegments().getFirst();
+  }
+
+  /** Returns the run that has a segment of a table. */
+  public Extent findRun(int tableId, int segmentIndex) {
+    return IntStream.range(0, runs.size())
+        .filter(
+            index ->
+                runs.get(index).getSegments().stream()
+                    .anyMatch(segment -> segment.getTableId() == tableId))
+        .skip(segmentIndex)
+        .mapToObj(version.runs()::get)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Reads every byte, and throws {@link CorruptDataException} if any is damaged. */
@@ -302,17 +339,25 @@ public final class PartitionSnapshot {
 
   private void visitExtents(
       Predicate<Extent> filter, Consumer<Run> runVisitor, Consumer<Extent> frameVisitor) {
-    List<Extent> extents = version.listExtents();
-    for (int index = 0; index < extents.size(); index++) {
-      if (!filter.test(extents.get(index))) {
-        continue;
-      }
-      if (index < runs.size()) {
-        runVisitor.accept(runs.get(index));
+    for (Extent extent : Iterables.filter(version.listExtents(), filter::test)) {
+      Run run = runsByExtent.get(extent);
+      if (run != null) {
+        runVisitor.accept(run);
       } else {
-        frameVisitor.accept(extents.get(index));
+        frameVisitor.accept(extent);
       }
     }
+  }
+
+  private List<Segment> applyPatches(Run run, List<Extent> patches) {
+    List<Segment> segments = new ArrayList<>(run.getSegments());
+    for (Extent extent : patches) {
+      Segment patch = getPatchSegment(extent);
+      segments.replaceAll(
+          segment ->
+              segment.getTableId() == patch.getTableId() ? segment.applyPatch(patch) : segment);
+    }
+    return segments;
   }
 
   private static Run openRun(int partitionIndex, Extent extent, SnapshotContext context) {

@@ -10,6 +10,7 @@ import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.Extent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,10 +25,12 @@ import org.jspecify.annotations.Nullable;
  * version = partitionIndex:i32 contentId:i64 loadVersion:i64 runCount:i32 extent*
  *           deletionCount:i32 (tableId:i32 extent)* statistics:extent
  *           [from format version 2: rootKeys]
+ *           [from format version 6: patchCount:i32 (runIndex:i32 extent)*]
  * extent  = fileId:i64 offset:i64 length:i64
  * </pre>
  *
  * @param runs in ordinal order; a row's parent is in the same run or an earlier one
+ * @param patches by run, oldest first, those that replace columns of its segments
  * @param deletions by table id, the frames of its {@link DeletionLog}. A table has at most one
  *     before format version 6.
  * @param statistics a frame; null only for the empty partition, which is never stored
@@ -36,19 +39,29 @@ public record PartitionVersion(
     int partitionIndex,
     ReplicaState state,
     List<Extent> runs,
+    Map<Extent, List<Extent>> patches,
     Map<Integer, List<Extent>> deletions,
     @Nullable Extent statistics,
     RootKeys rootKeys) {
   public PartitionVersion {
     runs = List.copyOf(runs);
+    patches =
+        ImmutableMap.copyOf(
+            Maps.transformValues(
+                Maps.filterValues(patches, extents -> !extents.isEmpty()), List::copyOf));
     deletions =
         ImmutableMap.copyOf(
             Maps.transformValues(
                 Maps.filterValues(deletions, sets -> !sets.isEmpty()), List::copyOf));
   }
 
+  public List<Extent> getPatches(Extent run) {
+    return patches.getOrDefault(run, List.of());
+  }
+
   public List<Extent> listExtents() {
     List<Extent> extents = new ArrayList<>(runs);
+    patches.values().forEach(extents::addAll);
     deletions.values().forEach(extents::addAll);
     if (statistics != null) {
       extents.add(statistics);
@@ -63,10 +76,17 @@ public record PartitionVersion(
   public PartitionVersion replaceExtents(UnaryOperator<Extent> replacement) {
     Map<Integer, List<Extent>> newDeletions = new TreeMap<>(deletions);
     newDeletions.replaceAll((_, sets) -> sets.stream().map(replacement).toList());
+    List<Extent> newRuns = new ArrayList<>();
+    Map<Extent, List<Extent>> newPatches = new LinkedHashMap<>();
+    for (Extent run : runs) {
+      newRuns.add(replacement.apply(run));
+      newPatches.put(newRuns.getLast(), getPatches(run).stream().map(replacement).toList());
+    }
     return new PartitionVersion(
         partitionIndex,
         state,
-        runs.stream().map(replacement).toList(),
+        newRuns,
+        newPatches,
         newDeletions,
         statistics == null ? null : replacement.apply(statistics),
         rootKeys);
@@ -81,6 +101,10 @@ public record PartitionVersion(
         (tableId, sets) -> sets.forEach(set -> writeExtent(output.writeInt(tableId), set)));
     writeExtent(output, requireNonNull(statistics));
     rootKeys.writeKeys(output);
+    output.writeInt(patches.values().stream().mapToInt(List::size).sum());
+    patches.forEach(
+        (run, extents) ->
+            extents.forEach(patch -> writeExtent(output.writeInt(runs.indexOf(run)), patch)));
   }
 
   public static PartitionVersion readVersion(
@@ -97,13 +121,16 @@ public record PartitionVersion(
           .computeIfAbsent(input.getInt(), _ -> new ArrayList<>())
           .add(readExtent(input, files));
     }
+    Extent statistics = readExtent(input, files);
+    RootKeys rootKeys = RootKeys.readKeys(input, formatVersion);
+    Map<Extent, List<Extent>> patches = new LinkedHashMap<>();
+    for (int patchCount = formatVersion < 6 ? 0 : input.getInt(); patchCount > 0; patchCount--) {
+      patches
+          .computeIfAbsent(runs.get(input.getInt()), _ -> new ArrayList<>())
+          .add(readExtent(input, files));
+    }
     return new PartitionVersion(
-        partitionIndex,
-        state,
-        runs,
-        deletions,
-        readExtent(input, files),
-        RootKeys.readKeys(input, formatVersion));
+        partitionIndex, state, runs, patches, deletions, statistics, rootKeys);
   }
 
   private static void writeExtent(ByteOutput output, Extent extent) {

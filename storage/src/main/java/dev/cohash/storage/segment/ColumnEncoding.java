@@ -11,5 +11,7 @@ public enum ColumnEncoding {
   /** Numerics that have no long encoding, as the {@link #TEXT} of their decimal digits. */
   DECIMAL_TEXT,
   /** The values are those of a column of the parent row; only the block headers are stored. */
-  PARENT_KEY
+  PARENT_KEY,
+  /** In a patch: a column that it leaves as it is. The stream is empty. */
+  UNCHANGED
 }

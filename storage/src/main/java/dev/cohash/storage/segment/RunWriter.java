@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,37 @@ public final class RunWriter {
   public void writeSegment(
       SegmentKind kind, TableLayout layout, int rowCount, SegmentSource source) {
     writeSegment(kind, layout, rowCount, source, ImmutableIntArray.of());
+  }
+
+  /** Writes a run whose only segment is a {@link SegmentKind#PATCH} of {@code columnIndexes}. */
+  public static void writePatch(
+      ByteOutput output,
+      TableLayout layout,
+      int rowCount,
+      Set<Integer> columnIndexes,
+      SegmentSource source) {
+    RunWriter run = new RunWriter(output);
+    long[] buffer = new long[Math.min(rowCount, BLOCK_ROW_COUNT)];
+    List<Stream> streams = new ArrayList<>();
+    for (int index = 0; index < layout.types().size(); index++) {
+      streams.add(
+          columnIndexes.contains(index)
+              ? run.writeStream(
+                  layout.types().get(index),
+                  TableLayout.NONE,
+                  rowCount,
+                  source.openColumn(index),
+                  buffer)
+              : new Stream(
+                  output.getPosition() - run.runStart,
+                  0,
+                  ColumnEncoding.UNCHANGED,
+                  false,
+                  TableLayout.NONE));
+    }
+    run.segments.add(
+        new SegmentEntry(SegmentKind.PATCH, layout, rowCount, 0, streams, ImmutableIntArray.of()));
+    run.finishRun();
   }
 
   /** Appends rows in bucket order. {@code bucketStarts} ends with the row count. */

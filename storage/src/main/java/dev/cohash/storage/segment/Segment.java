@@ -1,5 +1,6 @@
 package dev.cohash.storage.segment;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.cohash.storage.file.Bytes.BYTE;
 import static dev.cohash.storage.file.Bytes.INT;
@@ -12,14 +13,16 @@ import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.PageChecksums;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive rows of one table in a {@link Run}. Only the columns in use take heap. Thread-safe:
- * threads that race to open a column build equal immutable objects.
+ * Consecutive rows of one table in a {@link Run}. Patches may replace some of its columns. Only the
+ * columns in use take heap. Thread-safe: threads that race to open a column build equal immutable
+ * objects.
  */
 public final class Segment {
   private static final int ROW_COUNT_OFFSET = 1;
@@ -45,6 +48,12 @@ public final class Segment {
   private final boolean omitsParentKey;
   private final @Nullable StoredColumn[] streams;
 
+  /** By column index, the patch that replaces the column. It may be one that was added later. */
+  private final @Nullable Segment[] patches;
+
+  /** The first patch that has the most columns, if it has more than this segment. */
+  private final @Nullable Segment widestPatch;
+
   Segment(Run run, long offset, int firstStreamNumber) {
     this.run = run;
     this.memory = run.getMemory();
@@ -55,6 +64,58 @@ public final class Segment {
     this.omitsParentKey =
         IntStream.range(0, columnCount)
             .anyMatch(index -> findOmittedKeySource(index) != TableLayout.NONE);
+    this.patches = new Segment[0];
+    this.widestPatch = null;
+  }
+
+  private Segment(Segment base, Segment patch) {
+    run = base.run;
+    memory = base.memory;
+    offset = base.offset;
+    firstStreamNumber = base.firstStreamNumber;
+    streams = base.streams;
+    columnCount = base.columnCount;
+    omitsParentKey = base.omitsParentKey;
+    widestPatch = patch.columnCount > base.getColumnCount() ? patch : base.widestPatch;
+    patches = Arrays.copyOf(base.patches, Math.max(base.patches.length, patch.columnCount));
+    patch.listStoredColumns().forEach(index -> patches[index] = patch);
+  }
+
+  /** Returns this segment with the columns of {@code patch}, a {@link SegmentKind#PATCH} of it. */
+  public Segment applyPatch(Segment patch) {
+    checkArgument(
+        patch.getRowCount() == getRowCount(),
+        "a patch of %s rows cannot apply to a segment of %s",
+        patch.getRowCount(),
+        getRowCount());
+    return new Segment(this, patch);
+  }
+
+  /** Returns the columns that a patch replaces. */
+  public List<Integer> listStoredColumns() {
+    return IntStream.range(0, columnCount)
+        .filter(index -> getEncoding(index) != ColumnEncoding.UNCHANGED)
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the size of the streams that this segment has in its own run. */
+  public long getByteCount() {
+    return streams.length == 0
+        ? 0
+        : memory.get(LONG, getEntryOffset(streams.length - 1))
+            - memory.get(LONG, offset + FIRST_STREAM_OFFSET);
+  }
+
+  /** Returns the size of the stream from which a column is read, or 0 if there is none. */
+  public long getColumnByteCount(int columnIndex) {
+    Segment source = getSource(columnIndex);
+    return columnIndex < source.columnCount ? source.getStream(columnIndex).byteSize() : 0;
+  }
+
+  private Segment getSource(int columnIndex) {
+    Segment patch = columnIndex >= 0 && columnIndex < patches.length ? patches[columnIndex] : null;
+    return patch == null ? this : patch;
   }
 
   public SegmentKind getKind() {
@@ -89,7 +150,7 @@ public final class Segment {
   }
 
   public int getColumnCount() {
-    return columnCount;
+    return widestPatch == null ? columnCount : widestPatch.columnCount;
   }
 
   /** See {@link TableLayout#erasedColumns}. */
@@ -108,6 +169,9 @@ public final class Segment {
   }
 
   private boolean hasColumnFlag(int columnIndex, int flag) {
+    if (widestPatch != null && columnIndex >= columnCount) {
+      return widestPatch.hasColumnFlag(columnIndex, flag);
+    }
     long kindOffset =
         getLayoutOffset()
             + TableLayout.COLUMNS_OFFSET
@@ -118,8 +182,11 @@ public final class Segment {
   }
 
   public TableLayout readLayout() {
-    return TableLayout.readLayout(
-        Bytes.wrapMemory(memory.asSlice(getLayoutOffset(), getDirectoryEnd() - getLayoutOffset())));
+    TableLayout layout =
+        TableLayout.readLayout(
+            Bytes.wrapMemory(
+                memory.asSlice(getLayoutOffset(), getDirectoryEnd() - getLayoutOffset())));
+    return widestPatch == null ? layout : layout.addColumns(widestPatch.readLayout());
   }
 
   /** Returns the parent's column from which a column is read, or {@link TableLayout#NONE}. */
@@ -134,7 +201,9 @@ public final class Segment {
   }
 
   public boolean hasWideValues(int columnIndex) {
-    return columnIndex < columnCount && getEncoding(columnIndex) == ColumnEncoding.DECIMAL_TEXT;
+    Segment source = getSource(columnIndex);
+    return columnIndex < source.columnCount
+        && source.getEncoding(columnIndex) == ColumnEncoding.DECIMAL_TEXT;
   }
 
   /**
@@ -142,10 +211,11 @@ public final class Segment {
    * null for a column that was added after this segment was written.
    */
   public @Nullable StoredColumn findColumn(int columnIndex) {
-    if (columnIndex >= columnCount) {
+    Segment source = getSource(columnIndex);
+    if (columnIndex >= source.columnCount) {
       return null;
     }
-    return getColumn(columnIndex == TableLayout.PARENT_COLUMN ? columnCount : columnIndex);
+    return source.getColumn(columnIndex == TableLayout.PARENT_COLUMN ? columnCount : columnIndex);
   }
 
   /** Returns the verified entries of the key index, if the segment has one. */
@@ -171,13 +241,21 @@ public final class Segment {
     int end = start + getRowCount();
     int count = rows.countBits(start, end);
     long byteCount = 0;
-    for (int streamIndex = 0; count > 0 && streamIndex < streams.length; streamIndex++) {
-      byteCount +=
-          Math.max(
-              (long) ((double) getStream(streamIndex).byteSize() * count / getRowCount()),
-              getColumn(streamIndex).measureRows(rows, start, end));
+    for (int index = 0; count > 0 && index < getColumnCount(); index++) {
+      if (index < getSource(index).columnCount) {
+        byteCount += getSource(index).estimateStreamCopy(index, rows, start, count);
+      }
+    }
+    for (int index = columnCount; count > 0 && index < streams.length; index++) {
+      byteCount += estimateStreamCopy(index, rows, start, count);
     }
     return byteCount;
+  }
+
+  private long estimateStreamCopy(int streamIndex, Bitmap rows, int start, int count) {
+    return Math.max(
+        (long) ((double) getStream(streamIndex).byteSize() * count / getRowCount()),
+        getColumn(streamIndex).measureRows(rows, start, start + getRowCount()));
   }
 
   int getStreamCount() {

@@ -20,5 +20,7 @@ public enum SegmentKind {
    */
   DELETED_ROWS,
   /** The only segment of a delta. The deltas after it apply to the result of those before it. */
-  STEP_BOUNDARY
+  STEP_BOUNDARY,
+  /** The only segment of a patch: new streams for some columns of its table's segment in a run. */
+  PATCH
 }

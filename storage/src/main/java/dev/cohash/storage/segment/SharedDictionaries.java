@@ -39,13 +39,13 @@ public final class SharedDictionaries {
 
   /**
    * Returns null once a dropped table's dictionary is removed: a running query must not mix its
-   * codes with those of a second one.
+   * codes with those of a second one. For the same reason, there is none without a budget.
    */
   @Nullable SharedDictionary findDictionary(int tableId, int columnIndex) {
     return dictionaries.computeIfAbsent(
         new ColumnId(tableId, columnIndex),
         _ ->
-            droppedTableIds.contains(tableId)
+            budgetByteCount == 0 || droppedTableIds.contains(tableId)
                 ? null
                 : new SharedDictionary(remainingBudget, budgetByteCount));
   }

@@ -148,19 +148,10 @@ public final class ReplicaFamilies {
               layout.types(),
               index -> ColumnSources.scanColumn(table, index, layout.types().get(index)));
     }
-    int liveCount =
-        table.getOrdinalCount() - table.getDeletedRows().countRows(0, table.getOrdinalCount());
-    IntArray liveOrdinals = scratch.allocateInts(liveCount);
-    IntArray liveFamilies = scratch.allocateInts(liveCount);
-    int[] block = new int[BLOCK_ROW_COUNT];
-    for (int start = 0, offset = 0; offset < liveCount; start += BLOCK_ROW_COUNT) {
-      int count =
-          table.selectLiveRows(
-              start, Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount() - start), block);
-      liveOrdinals.copyFrom(block, offset, count);
-      families.rowFamilies.gatherValues(block, count);
-      liveFamilies.copyFrom(block, offset, count);
-      offset += count;
+    IntArray liveOrdinals = table.listLiveRows(0, table.getOrdinalCount(), scratch);
+    IntArray liveFamilies = scratch.allocateInts(liveOrdinals.getLength());
+    for (int index = 0; index < liveOrdinals.getLength(); index++) {
+      liveFamilies.setValue(index, families.rowFamilies.getValue(liveOrdinals.getValue(index)));
     }
     return new StatisticsCollector(liveFamilies, familySums)
         .collectStatistics(

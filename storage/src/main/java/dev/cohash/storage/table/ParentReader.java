@@ -2,6 +2,7 @@ package dev.cohash.storage.table;
 
 import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.kernel.RowPicker;
+import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.StoredColumn;
 import dev.cohash.storage.segment.TableLayout;
 
@@ -60,8 +61,31 @@ public final class ParentReader {
     return table.retainLiveRows(ordinals, childCount);
   }
 
+  /** Returns the live rows whose parent is in {@code parents}. */
+  public static Bitmap findChildren(TableSnapshot table, Bitmap parents) {
+    Bitmap children = new Bitmap();
+    if (parents.isEmpty()) {
+      return children;
+    }
+    ParentReader reader = new ParentReader();
+    int[] block = new int[Math.min(TableSnapshot.BLOCK_ROW_COUNT, table.getOrdinalCount())];
+    for (int end = table.getOrdinalCount(), start; end > 0; end = start) {
+      start = table.getBlockGroupStart(end - 1);
+      if (end - start == PackedLongs.GROUP_ROW_COUNT
+          && !reader.mayHaveChildren(table, parents, start, end - start)) {
+        continue;
+      }
+      start = table.getBlockStart(end - 1);
+      int count = reader.selectChildren(table, parents, start, end - start, block);
+      for (int index = 0; index < count; index++) {
+        children.setBit(block[index]);
+      }
+    }
+    return children;
+  }
+
   /** Returns false if the bounds of a range exclude all of {@code parents}. */
-  public boolean mayHaveChildren(TableSnapshot table, Bitmap parents, int start, int count) {
+  private boolean mayHaveChildren(TableSnapshot table, Bitmap parents, int start, int count) {
     ValueBounds bounds = readBounds(table, start, count);
     return bounds.min() <= bounds.max()
         && parents.findSetBit((int) bounds.min(), (int) bounds.max() + 1) >= 0;

@@ -2,6 +2,8 @@ package dev.cohash.storage.table;
 
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.IntArray;
+import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.TableLayout;
@@ -57,6 +59,10 @@ public final class TableSnapshot {
   /** Returns the size of the ordinal space, which includes deleted rows. */
   public int getOrdinalCount() {
     return segmentStarts[segments.length];
+  }
+
+  public int getLiveRowCount() {
+    return getOrdinalCount() - deletedRows.countRows(0, getOrdinalCount());
   }
 
   public int getSegmentCount() {
@@ -141,6 +147,18 @@ public final class TableSnapshot {
       liveCount += (int) (~words[index >>> 6] >>> index & 1);
     }
     return count - deletedCount;
+  }
+
+  /** Returns the live ordinals in {@code [start, end)}. */
+  public IntArray listLiveRows(int start, int end, Scratch scratch) {
+    IntArray ordinals = scratch.allocateInts(end - start - deletedRows.countRows(start, end));
+    int[] block = new int[Math.min(end - start, BLOCK_ROW_COUNT)];
+    for (int first = start, offset = 0; offset < ordinals.getLength(); first += block.length) {
+      int count = selectLiveRows(first, Math.min(block.length, end - first), block);
+      ordinals.copyFrom(block, offset, count);
+      offset += count;
+    }
+    return ordinals;
   }
 
   /**

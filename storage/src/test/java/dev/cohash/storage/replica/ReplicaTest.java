@@ -58,6 +58,8 @@ class ReplicaTest {
   private static PartitionSnapshot createSnapshot(long loadVersion) {
     ReplicaState state = new ReplicaState(loadVersion, loadVersion);
     return new PartitionSnapshot(
-        new PartitionVersion(0, state, List.of(), Map.of(), null, RootKeys.EMPTY), CONTEXT, null);
+        new PartitionVersion(0, state, List.of(), Map.of(), Map.of(), null, RootKeys.EMPTY),
+        CONTEXT,
+        null);
   }
 }
