@@ -12,7 +12,9 @@
   An unchanged directory that was recreated, and whose batch is too old for `cohash.batches`, stops the load instead of being skipped.
 - **Tests.** `ResumePlannerTest`, and `moved_directory_loads_twice_after_all_rows_changed.py`.
 
-## Open: a move to another file system
+## A move to another file system
+
+[The load history](../load-history.md#the-three-open-scripts) later recognized it by the modification time. The argument below holds where that is lost.
 
 Such a move creates a new directory and deletes the old one. Compare two histories after `day-1` was loaded with the rows `(1, 10), (2, 10)`:
 
@@ -23,4 +25,4 @@ The files, their attributes and the cluster are then equal, but the loader must 
 A marker file would, but needs write access to the user's data, and a copy of `*.csv` omits it. A primary key refuses the repeated rows.
 
 If some rows are unchanged, a lower threshold than the sample's majority would catch more such moves, and stop unrelated days that share rows.
-The same limit holds for the ids of 0.4.0, and where the file system reports no creation time. `recreated_directory_loads_twice_after_all_rows_changed.py` fails.
+The same limit holds for the ids of 0.4.0, and where the file system reports no creation time.

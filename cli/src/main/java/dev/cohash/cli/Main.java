@@ -2,6 +2,7 @@ package dev.cohash.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cohash.cli.client.LocalPaths;
 import dev.cohash.cli.client.TerminalText;
 import dev.cohash.cli.load.LoadCommand;
 import dev.cohash.cli.shell.SqlCommand;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -88,9 +90,18 @@ public final class Main {
         .version("Cohash " + Main.class.getPackage().getImplementationVersion());
     subcommands.forEach(commandLine::addSubcommand);
     return commandLine
+        .registerConverter(Path.class, Main::convertPath)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static Path convertPath(String text) {
+    try {
+      return LocalPaths.parsePath(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   /** Prints an expected failure as a message, and leaves a defect its stack trace. */

@@ -24,7 +24,6 @@ import dev.cohash.load.step.TransientRows;
 import dev.cohash.metadata.VersionLeaseSender;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.BatchCommit;
-import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
@@ -126,7 +125,12 @@ final class BatchCommitter {
         if (repeat.isPresent()) {
           return repeat.get();
         }
-        checkExclusion();
+        try {
+          request.historyCheck().accept(committedState.catalog());
+        } catch (SqlException e) {
+          // The load that it found may be a concurrent attempt of the same batch.
+          return findRepeat().orElseThrow(() -> e);
+        }
         if (PartitionRepairer.isRepairDue(context.metadata())) {
           priority.releaseClaim();
           try (PartitionRepairer repairer = new PartitionRepairer(context)) {
@@ -232,7 +236,8 @@ final class BatchCommitter {
             state.catalog().tables().stream()
                 .filter(table -> checked.size() > 1 && TransientRows.mayExist(table, checked))
                 .map(Table::id)
-                .toList())
+                .toList(),
+            request.files())
         .retainStatistics(tableIds);
   }
 
@@ -299,27 +304,8 @@ final class BatchCommitter {
                     request.schemaDigest(),
                     request.session())
                 .formatDigest(),
-            request.exclusion(),
+            null,
             request.statements());
-  }
-
-  /** The client may rely on the excluded batch, so that must be durable and visible first. */
-  private void checkExclusion() {
-    BatchExclusion exclusion = request.exclusion();
-    String excludedId =
-        exclusion == null ? null : context.metadata().findExcludedId(exclusion).orElse(null);
-    // A concurrent attempt of the same batch is a repeat, which the commit detects.
-    if (excludedId == null || excludedId.equals(request.batchId())) {
-      return;
-    }
-    context
-        .metadata()
-        .findBatch(excludedId)
-        .ifPresent(batch -> context.metadata().publishVersion(batch.loadVersion()));
-    throw new SqlException(
-        SqlState.EXCLUSION_VIOLATION,
-        "batch \"%s\" has committed, and matches cohash.batch_exclusion".formatted(excludedId),
-        "Nothing was stored.");
   }
 
   /** Returns the result of the batch that has this id, or fails if that had other contents. */

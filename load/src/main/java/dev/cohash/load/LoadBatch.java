@@ -400,7 +400,8 @@ public final class LoadBatch implements AutoCloseable {
             request.startTime(),
             request.isResend(),
             request.changes().withWrittenTables(List.copyOf(writtenTablesById.values())),
-            request.exclusion(),
+            request.files(),
+            request.historyCheck(),
             request.statements());
     if (!request.isResend()) {
       new ReadRowCheck(context).confirmSkippedKeys(getContents());
@@ -430,6 +431,7 @@ public final class LoadBatch implements AutoCloseable {
             false,
             TransactionChanges.NONE,
             null,
+            _ -> {},
             List.of()));
   }
 

@@ -14,12 +14,12 @@ import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.BatchCommit;
-import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.StatementRecord;
+import dev.cohash.metadata.commit.TableHistory;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.placement.FailureDomains;
@@ -313,9 +313,24 @@ public final class MetadataService implements AutoCloseable {
     return store.findBatch(batchId);
   }
 
-  /** Returns the id of a batch that {@code exclusion} names, as of every state read so far. */
-  public Optional<String> findExcludedId(BatchExclusion exclusion) {
-    return store.findExcludedId(exclusion);
+  /** See {@link MetadataStore#getTableHistory}. Is as of at least every state read so far. */
+  public TableHistory getTableHistory(int lineageId, long afterVersion) {
+    return store.getTableHistory(lineageId, afterVersion);
+  }
+
+  /** Returns the latest load version that is known not to be withheld from queries. */
+  public long getVisibleVersion() {
+    return store.getState().getVisibleVersion();
+  }
+
+  /** See {@link MetadataStore#getFirstHistoryVersion}. */
+  public long getFirstHistoryVersion() {
+    return store.getFirstHistoryVersion();
+  }
+
+  /** See {@link MetadataStore#listDirectoryIds}. */
+  public Map<String, Long> listDirectoryIds() {
+    return store.listDirectoryIds();
   }
 
   /** Returns the last known record of a statement as of the batch with {@code loadVersion}. */

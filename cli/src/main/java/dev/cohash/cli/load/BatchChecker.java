@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@code --check}: values on the client, then keys on the server. */
@@ -64,7 +65,9 @@ final class BatchChecker {
       throws IOException, SQLException {
     try (Statement statement = connection.createStatement()) {
 
-      var _ = sender.uploadBatch(connection, new ResumePlanner.Plan(batch.name(), batch));
+      var _ =
+          sender.uploadBatch(
+              connection, new ResumePlanner.Plan("check-" + UUID.randomUUID(), batch, null, 0));
       statement.execute("SET LOCAL cohash.check_only = on; COMMIT");
       return "Keys are valid.";
     } catch (SQLException e) {

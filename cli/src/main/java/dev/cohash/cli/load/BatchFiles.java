@@ -2,6 +2,12 @@ package dev.cohash.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import dev.cohash.cli.client.LocalPaths;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -17,13 +23,14 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one load batch.
  *
- * @param name the batch id, or for a directory the part before the fingerprint
+ * @param name the batch id, or the name of the directory after any {@code --batch-id}
  * @param directory the real path of the directory; null for files that the command names
  */
 record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) {
@@ -39,7 +46,7 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
   private static final List<String> TABLE_LOG_NAMES =
       List.of("_delta_log", ".hoodie", "_spark_metadata");
 
-  /** Sorts part-9 before part-10. Batch ids depend on this order of a directory's files. */
+  /** Sorts part-9 before part-10. Legacy batch ids depend on this order of a directory's files. */
   private static final Comparator<Path> NUMERIC_ORDER = createNumericOrder("(\\d+)");
 
   /** Also sorts batch-01 before batch-2. */
@@ -49,8 +56,8 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
   record TableFile(String tableName, Path path, long byteCount) {}
 
   /** Returns the batches that the command's arguments name, in the order in which to load them. */
-  static List<BatchFiles> resolveArguments(List<String> arguments, @Nullable String batchId)
-      throws IOException {
+  static List<BatchFiles> resolveArguments(
+      List<String> arguments, @Nullable String batchId, boolean isUpsert) throws IOException {
     List<TableFile> files = new ArrayList<>();
     List<BatchFiles> batches = new ArrayList<>();
     for (String argument : arguments) {
@@ -61,6 +68,9 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
         tableName = argument.substring(0, equalsIndex);
         checkArgument(equalsIndex + 1 < argument.length(), "%s names no path", argument);
         path = Path.of(argument.substring(equalsIndex + 1));
+      }
+      if (!Files.exists(path)) {
+        path = LocalPaths.parsePath(argument.substring(tableName == null ? 0 : equalsIndex + 1));
       }
       if (Files.isDirectory(path)) {
         checkEnclosingTable(path.toRealPath());
@@ -75,14 +85,14 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
       return List.of(new BatchFiles(name, null, files));
     }
     checkArgument(!batches.isEmpty(), "%s holds no data files", String.join(", ", arguments));
-    return List.copyOf(batches);
+    return omitRepeatedFiles(batches, isUpsert);
   }
 
   BatchFiles selectFiles(Predicate<TableFile> filter) {
     return new BatchFiles(name, directory, files.stream().filter(filter).toList());
   }
 
-  boolean identifiedByContent() {
+  boolean isDirectory() {
     return directory != null;
   }
 
@@ -121,8 +131,7 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
 
   /**
    * Omits each symbolic link whose target another of {@code files}, or one of {@code
-   * nestedBatches}, loads into the same table. A link to any other directory may be another
-   * partition or upsert.
+   * nestedBatches}, loads into the same table.
    */
   private static List<TableFile> omitRedundantLinks(
       List<TableFile> files, List<BatchFiles> nestedBatches) throws IOException {
@@ -139,6 +148,48 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
           (first, second) -> Files.isSymbolicLink(second.path()) ? first : second);
     }
     return files.stream().filter(Set.copyOf(filesByTarget.values())::contains).toList();
+  }
+
+  /**
+   * Omits each path that leads to the same file as another, for the same table, and supplies no
+   * partition value that the other lacks. An upsert may repeat a file in a later directory.
+   */
+  private static List<BatchFiles> omitRepeatedFiles(List<BatchFiles> batches, boolean isUpsert)
+      throws IOException {
+    record Candidate(int batchIndex, TableFile file, Set<String> partitions, boolean isLink) {}
+    ListMultimap<List<Object>, Candidate> candidatesByTarget = ArrayListMultimap.create();
+    for (int index = 0; index < batches.size(); index++) {
+      BatchFiles batch = batches.get(index);
+      Set<String> partitions = PathColumns.listPartitionNames(batch.files().getFirst().path());
+      for (TableFile file : batch.files()) {
+        Path target = file.path().toRealPath();
+        candidatesByTarget.put(
+            List.of(file.tableName(), target, isUpsert ? String.valueOf(batch.directory()) : ""),
+            new Candidate(
+                index,
+                file,
+                partitions,
+                Files.isSymbolicLink(file.path())
+                    || Files.isSymbolicLink(file.path().resolveSibling(""))));
+      }
+    }
+    SetMultimap<Integer, TableFile> keptFiles = HashMultimap.create();
+    for (List<Candidate> candidates : Multimaps.asMap(candidatesByTarget).values()) {
+      candidates.sort(
+          Comparator.comparing(Candidate::isLink)
+              .thenComparingInt(candidate -> -candidate.partitions().size()));
+      List<Set<String>> keptPartitions = new ArrayList<>();
+      for (Candidate candidate : candidates) {
+        if (keptPartitions.stream().noneMatch(kept -> kept.containsAll(candidate.partitions()))) {
+          keptPartitions.add(candidate.partitions());
+          keptFiles.put(candidate.batchIndex(), candidate.file());
+        }
+      }
+    }
+    return IntStream.range(0, batches.size())
+        .filter(keptFiles::containsKey)
+        .mapToObj(index -> batches.get(index).selectFiles(keptFiles.get(index)::contains))
+        .toList();
   }
 
   /** Compares numbers by the length, and then the text, of the group in {@code numberRegex}. */

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -24,7 +25,7 @@ import org.postgresql.PGConnection;
 /** Reads the files of a batch, and sends them as one transaction. Thread-safe. */
 final class BatchSender {
   /** An open transaction that holds the rows of a batch. */
-  record Upload(String batchId, Map<String, Long> rowCountsByTable) {}
+  record Upload(String name, Map<String, Long> rowCountsByTable) {}
 
   private interface FileReader<T> {
     T readFile(FileRows rows) throws IOException, SQLException;
@@ -43,16 +44,15 @@ final class BatchSender {
     this.progress = progress;
   }
 
-  /** Reports the files of {@code batch} that {@code plan}, which {@code planner} made, omits. */
-  void reportSkippedFiles(BatchFiles batch, ResumePlanner.Plan plan, ResumePlanner planner) {
-    List<BatchFiles.TableFile> remainingFiles = plan.remainingFiles().files();
+  /** Reports the files of {@code batch} that {@code plan} omits. */
+  void reportSkippedFiles(BatchFiles batch, ResumePlanner.Plan plan) {
+    Set<BatchFiles.TableFile> remainingFiles = Set.copyOf(plan.remainingFiles().files());
     BatchFiles skipped = batch.selectFiles(file -> !remainingFiles.contains(file));
     progress.skipBatch(skipped);
-    // Several loads together may have had the files, so that none has the id of the plan.
-    if (remainingFiles.isEmpty() && planner.isCommitted(plan.batchId())) {
+    if (remainingFiles.isEmpty()) {
       progress.printResult(
           "%s: skipped; already committed at load version %d"
-              .formatted(plan.batchId(), planner.getCommittedVersion(plan.batchId())));
+              .formatted(batch.name(), plan.skippedVersion()));
     } else {
       skipped
           .files()
@@ -83,18 +83,21 @@ final class BatchSender {
                   options.getDateOrder() == DateOrder.UNSPECIFIED
                       ? "YMD"
                       : options.getDateOrder()));
-      if (plan.exclusion() != null) {
-        statement.execute(
-            "SET LOCAL cohash.batch_exclusion = '%s'"
-                .formatted(driver.escapeLiteral(plan.exclusion())));
-      }
     }
     Map<String, Long> rowCounts = new LinkedHashMap<>();
     for (BatchFiles.TableFile file : plan.remainingFiles().files()) {
       long rowCount = readFile(file, rows -> CopyWriter.copyRows(driver, rows, upsert));
       rowCounts.merge(catalog.getTable(file).name().toString(), rowCount, Long::sum);
     }
-    return new Upload(plan.batchId(), rowCounts);
+    if (plan.files() != null) {
+      try (Statement statement = connection.createStatement()) {
+        statement.setEscapeProcessing(false);
+        statement.execute(
+            "SET LOCAL cohash.batch_files = '%s'"
+                .formatted(driver.escapeLiteral(plan.files().formatRequest())));
+      }
+    }
+    return new Upload(plan.remainingFiles().name(), rowCounts);
   }
 
   /** Returns the number of rows that the commit added. */
@@ -111,7 +114,7 @@ final class BatchSender {
     progress.printResult(
         rowCounts.entrySet().stream()
             .map(entry -> String.format(Locale.ROOT, "%s %,d", entry.getKey(), entry.getValue()))
-            .collect(joining(", ", upload.batchId() + ": committed (rows: ", ")")));
+            .collect(joining(", ", upload.name() + ": committed (rows: ", ")")));
     return rowCounts.values().stream().mapToLong(Long::longValue).sum();
   }
 
@@ -143,7 +146,7 @@ final class BatchSender {
     }
   }
 
-  List<String> hashLeadingRows(BatchFiles.TableFile file) {
+  List<Integer> hashLeadingRows(BatchFiles.TableFile file) {
     try {
       return openFile(file, _ -> {}, FileRows::hashLeadingRows);
     } catch (SQLException e) {
@@ -163,6 +166,7 @@ final class BatchSender {
                     .formatted(file.path(), absentNames));
           }
           long rowCount = reader.readFile(rows);
+          rows.listWarnings().forEach(text -> progress.printWarning(file.path() + ": " + text));
           progress.setPosition(file, file.byteCount());
           return rowCount;
         });

@@ -33,14 +33,17 @@ final class CsvSource implements RowSource {
   private final BufferedReader reader;
   private final FileHeader.Match match;
   private final String nullString;
-  private final char escape;
+  private final @Nullable Character escape;
+  private final boolean refusesStrayQuotes;
   private final LongConsumer positionListener;
 
   CsvSource(
       Path path, boolean gzipped, Table table, FileOptions options, LongConsumer positionListener)
       throws IOException {
     this.nullString = options.nullString;
-    this.escape = options.hasBackslashEscapes ? '\\' : '"';
+    char quotedEscape = options.hasBackslashEscapes ? '\\' : '"';
+    escape = options.quoting == FileOptions.Quoting.NONE ? null : quotedEscape;
+    refusesStrayQuotes = options.quoting == null;
     this.positionListener = positionListener;
     input = new CountingInputStream(Files.newInputStream(path));
     try {
@@ -67,7 +70,28 @@ final class CsvSource implements RowSource {
   public void readRows(Table layout, RowListener listener, Consumer<SqlException> errorListener)
       throws IOException {
     checkTitleLines(layout);
-    splitRecords(reader, match.header(), layout, listener, errorListener);
+    StrayQuoteDetector detector =
+        new StrayQuoteDetector(layout.columns(), match.header().delimiter(), nullString);
+    splitRecords(
+        reader,
+        match.header(),
+        layout,
+        (lineNumber, fields) -> {
+          int fieldIndex = refusesStrayQuotes ? detector.findMergedField(fields) : -1;
+          if (fieldIndex < 0) {
+            listener.acceptRow(lineNumber, fields);
+          } else {
+            errorListener.accept(createQuoteError(lineNumber, layout.columns().get(fieldIndex)));
+          }
+        },
+        errorListener);
+  }
+
+  private static SqlException createQuoteError(long lineNumber, Column column) {
+    return BadRows.createFormatError(
+        "line %d: a quote in column \"%s\" encloses further lines, which may be one value or several rows"
+            .formatted(lineNumber, column.name()),
+        "Pass --quoting none if the file's quotes are text, or --quoting standard if they enclose values.");
   }
 
   /** Refuses a line above the header that may be a row, as after sorting the file. */

@@ -69,6 +69,18 @@ final class FileOptions {
       description = "Inside the quotes of a CSV field, \\\" is a quote and \\\\ a backslash.")
   boolean hasBackslashEscapes;
 
+  enum Quoting {
+    STANDARD,
+    NONE
+  }
+
+  @Option(
+      names = "--quoting",
+      paramLabel = "standard|none",
+      description =
+          "Whether quotes enclose the fields of a CSV file, or are text. The default is standard, but refuses a quoted value whose lines may be rows.")
+  @Nullable Quoting quoting;
+
   enum EmptyRowAction {
     SKIP,
     LOAD
@@ -94,6 +106,9 @@ final class FileOptions {
         !getTimeZoneName().matches("(?i)(utc|gmt)[-+].*|[-+]?\\d+:.*"),
         "--time-zone %s is ambiguous: ISO 8601 counts east of Greenwich, and PostgreSQL west. Pass a name such as Asia/Kolkata, or hours east such as 5.5",
         timeZoneName);
+    checkArgument(
+        quoting != Quoting.NONE || !hasBackslashEscapes,
+        "--backslash-escapes applies inside quotes, which --quoting none does not have");
     var _ = getTimeZone();
   }
 

@@ -1,5 +1,6 @@
 package dev.cohash.cli.load;
 
+import com.google.common.base.Ascii;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
@@ -10,11 +11,13 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.load.copy.FileHeader;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** A file's records as valid rows of a table: fields matched to columns by name, and checked. */
 final class FileRows {
   private static final Pattern SEPARATOR_FIELD = Pattern.compile("\\s*+:?-++:?\\s*+");
+
+  private static final int MAX_QUOTED_NAME_CHARS = 100;
 
   private final RowSource source;
   private final Table table;
@@ -49,6 +54,13 @@ final class FileRows {
   /** The columns that the file lacks and its path has. They follow the file's columns. */
   private final Map<Column, PathColumns.Value> pathValues = new LinkedHashMap<>();
 
+  /**
+   * By their index in a row, the values that the path has for columns of the file, until a row has
+   * another one. Each is spelled as in the last row.
+   */
+  private final Map<Integer, @Nullable String> overriddenValues = new HashMap<>();
+
+  private final List<String> warnings = new ArrayList<>();
   private boolean isFirstRecord = true;
   private long rowCount;
 
@@ -76,7 +88,11 @@ final class FileRows {
       }
     }
     layout = TargetCatalog.createTable(table.id(), table.name(), columns);
-    pathValues.putAll(PathColumns.readValues(path, listAbsentColumns(), options));
+    pathValues.putAll(PathColumns.readValues(path, table, listAbsentColumns(), options));
+    List<Column> fileColumns = listFileColumns();
+    PathColumns.readOverriddenValues(path, fileColumns, options)
+        .forEach(
+            (column, value) -> overriddenValues.put(fileColumns.indexOf(column), value.text()));
     List<String> requiredNames =
         listAbsentColumns().stream()
             .filter(column -> !column.nullable())
@@ -105,15 +121,17 @@ final class FileRows {
     return new PathValues(
         columns.stream().<@Nullable String>map(column -> getPathValue(column).rawText()).toList(),
         columns.stream().<@Nullable String>map(column -> getPathValue(column).text()).toList(),
-        columns.stream().<@Nullable String>map(this::formatCanonicalValue).toList());
+        columns.stream()
+            .<@Nullable String>map(
+                column -> formatCanonicalValue(column, getPathValue(column).text()))
+            .toList());
   }
 
   private PathColumns.Value getPathValue(Column column) {
     return Objects.requireNonNull(pathValues.get(column));
   }
 
-  private @Nullable String formatCanonicalValue(Column column) {
-    String text = getPathValue(column).text();
+  private @Nullable String formatCanonicalValue(Column column, @Nullable String text) {
     if (text == null) {
       return null;
     }
@@ -143,20 +161,20 @@ final class FileRows {
   }
 
   /** Returns the {@link RowSample#hashRow} of each leading record, unchecked, that has a value. */
-  List<String> hashLeadingRows() throws IOException {
-    List<String> hashes = new ArrayList<>();
-    String emptyRowHash = RowSample.hashRow(table.id(), List.of());
+  List<Integer> hashLeadingRows() throws IOException {
+    List<Integer> hashes = new ArrayList<>();
+    int emptyRowHash = RowSample.hashRow(table.id(), List.of());
     try {
       source.readRows(
           layout,
           (_, fields) -> {
-            String hash =
+            int hash =
                 RowSample.hashRow(
                     table.id(),
                     loadedFieldIndexes.stream()
                         .<@Nullable String>map(index -> fields[index])
                         .toList());
-            if (!hash.equals(emptyRowHash)) {
+            if (hash != emptyRowHash) {
               hashes.add(hash);
             }
             if (hashes.size() == RowSample.LEADING_ROW_COUNT) {
@@ -166,6 +184,9 @@ final class FileRows {
           _ -> {});
     } catch (CancellationException _) {
       // The listener has ended the read.
+    } catch (SqlException | CharacterCodingException _) {
+      // The upload reports the first error, which may be in an earlier row. The file is not empty.
+      hashes.add(emptyRowHash);
     }
     return hashes;
   }
@@ -191,6 +212,7 @@ final class FileRows {
             errorListener.accept(createTotalError(lineNumber));
           } else {
             rowCount++;
+            comparePathValues(lineNumber, values);
             listener.acceptRow(lineNumber, values);
           }
         },
@@ -203,6 +225,44 @@ final class FileRows {
               errorListener.accept(createTotalError(lineNumber));
             });
     return rowCount;
+  }
+
+  /** Returns what the user should know of the rows that were read. */
+  List<String> listWarnings() {
+    return List.copyOf(warnings);
+  }
+
+  private void comparePathValues(long lineNumber, @Nullable String[] values) {
+    if (overriddenValues.isEmpty()) {
+      return;
+    }
+    for (var entries = overriddenValues.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Integer, @Nullable String> entry = entries.next();
+      String value = values[entry.getKey()];
+      Column column = layout.columns().get(loadedFieldIndexes.get(entry.getKey()));
+      if (isSameValue(column, entry.getValue(), value)) {
+        entry.setValue(value);
+      } else {
+        warnings.add(
+            "line %d has %s in column \"%s\", and its directory %s; the directory's value is ignored"
+                .formatted(
+                    lineNumber,
+                    Objects.toString(value, "NULL"),
+                    column.name(),
+                    Objects.toString(entry.getValue(), "NULL")));
+        entries.remove();
+      }
+    }
+  }
+
+  private boolean isSameValue(Column column, @Nullable String first, @Nullable String second) {
+    try {
+      return Objects.equals(first, second)
+          || Objects.equals(
+              formatCanonicalValue(column, first), formatCanonicalValue(column, second));
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   private static SqlException createTotalError(long lineNumber) {
@@ -332,8 +392,13 @@ final class FileRows {
     if (column == null) {
       throw BadRows.createFormatError(
           "the header's column \"%s\" is not one of the columns %s of table \"%s\""
-              .formatted(name, table.columns().stream().map(Column::name).toList(), table.name()),
-          "Rename it, or pass --ignore-column.");
+              .formatted(
+                  Ascii.truncate(name, MAX_QUOTED_NAME_CHARS, "..."),
+                  table.columns().stream().map(Column::name).toList(),
+                  table.name()),
+          name.contains("\n")
+              ? "A quote in the header encloses several lines. Close it, rename the column, or pass --ignore-column."
+              : "Rename it, or pass --ignore-column.");
     }
     if (earlierColumns.contains(column)) {
       throw BadRows.createFormatError(

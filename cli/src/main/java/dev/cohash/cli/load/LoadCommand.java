@@ -12,7 +12,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,6 +28,11 @@ import picocli.CommandLine.Spec;
 public final class LoadCommand implements Callable<Integer> {
   private static final int MAX_JOB_COUNT = 256;
 
+  private interface Loader {
+    /** Returns whether every batch is committed. */
+    boolean loadBatches(List<BatchFiles> batches) throws IOException, SQLException;
+  }
+
   @Spec private CommandSpec commandSpec;
 
   @Parameters(
@@ -44,7 +48,7 @@ public final class LoadCommand implements Callable<Integer> {
       names = "--batch-id",
       paramLabel = "ID",
       description =
-          "A repeated id commits once. For files the default is random, and is reused after a command that did not learn its outcome. For a directory the id is derived from its content, and this is a prefix.")
+          "A repeated id commits once. For files the default is random, and is reused after a command that did not learn its outcome. Directories are compared only with those that were loaded under the same id.")
   private @Nullable String batchId;
 
   @Option(
@@ -52,7 +56,7 @@ public final class LoadCommand implements Callable<Integer> {
       paramLabel = "skip|load",
       description =
           "What to do with a directory that has the files of one that was loaded from another path, and with the loaded files of a directory that has changed.")
-  private ResumePlanner.@Nullable DuplicateAction duplicateAction;
+  private LoadJob.@Nullable DuplicateAction duplicateAction;
 
   @Option(names = "--check", description = "Lists bad rows, checks keys, and loads nothing.")
   private boolean check;
@@ -108,7 +112,7 @@ public final class LoadCommand implements Callable<Integer> {
         jobCount,
         MAX_JOB_COUNT);
     fileOptions.checkValues();
-    List<BatchFiles> batches = BatchFiles.resolveArguments(paths, batchId);
+    List<BatchFiles> batches = BatchFiles.resolveArguments(paths, batchId, upsert);
     try (Progress progress =
         new Progress(
             commandSpec.commandLine().getOut(), commandSpec.commandLine().getErr(), batches)) {
@@ -121,28 +125,31 @@ public final class LoadCommand implements Callable<Integer> {
             ? ExitCode.OK
             : ExitCode.SOFTWARE;
       }
-      Predicate<List<BatchFiles>> loader =
+      FileInspector inspector = new FileInspector(sender::readPathValues, sender::hashLeadingRows);
+      Loader loader =
           namedBatches -> {
             List<List<BatchFiles>> stages = splitStages(namedBatches, catalog);
-            ResumePlanner planner =
-                new ResumePlanner(
-                    catalog,
+            LoadJob job =
+                new LoadJob(
                     stages.stream().flatMap(List::stream).toList(),
+                    batchId != null && batches.getFirst().isDirectory() ? batchId : "",
                     duplicateAction,
                     upsert,
-                    sender::readPathValues,
-                    sender::hashLeadingRows);
-            return new LoadScheduler(coordinators, planner, sender, upsert, progress)
+                    catalog,
+                    inspector);
+            return new LoadScheduler(coordinators, job, sender, progress)
                 .loadStages(stages, jobCount);
           };
       BatchFiles batch = batches.getFirst();
-      if (batchId != null || batch.identifiedByContent()) {
-        return loader.test(batches) ? ExitCode.OK : ExitCode.SOFTWARE;
+      if (batchId != null || batch.isDirectory()) {
+        return loader.loadBatches(batches) ? ExitCode.OK : ExitCode.SOFTWARE;
       }
       long clusterId = coordinators.runWithRetries("catalog", TargetCatalog::readClusterId);
-      try (PendingBatchId pendingId = storeBatchId(clusterId, catalog, batch, progress)) {
+      try (PendingBatchId pendingId =
+          storeBatchId(clusterId, catalog, inspector, batch, progress)) {
         boolean succeeded =
-            loader.test(List.of(new BatchFiles(pendingId.getBatchId(), null, batch.files())));
+            loader.loadBatches(
+                List.of(new BatchFiles(pendingId.getBatchId(), null, batch.files())));
         if (succeeded || (!pendingId.isReused() && sender.hasCommittedNothing())) {
           pendingId.deleteState();
         }
@@ -152,9 +159,14 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private PendingBatchId storeBatchId(
-      long clusterId, TargetCatalog catalog, BatchFiles batch, Progress progress) {
+      long clusterId,
+      TargetCatalog catalog,
+      FileInspector inspector,
+      BatchFiles batch,
+      Progress progress) {
     try {
-      PendingBatchId pendingId = new PendingBatchId(stateDirectory, clusterId, catalog, batch);
+      PendingBatchId pendingId =
+          new PendingBatchId(stateDirectory, clusterId, catalog, inspector, batch);
       if (pendingId.isReused()) {
         progress.printWarning(
             "%s: reusing the id of an earlier command that may have committed these files. To load them regardless, pass a new --batch-id."
@@ -172,7 +184,7 @@ public final class LoadCommand implements Callable<Integer> {
   /** Returns the batches of the {@code --first} tables, and then those of the other tables. */
   private List<List<BatchFiles>> splitStages(List<BatchFiles> batches, TargetCatalog catalog) {
     checkArgument(
-        firstTableNames.isEmpty() || batches.getFirst().identifiedByContent(),
+        firstTableNames.isEmpty() || batches.getFirst().isDirectory(),
         "--first applies to directories, not to files");
     List<Table> firstTables = firstTableNames.stream().map(catalog::getTable).toList();
     return Stream.of(true, false)

@@ -7,8 +7,10 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,8 +24,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class LoadScheduler {
   private final Coordinators coordinators;
+  private final LoadJob job;
   private final BatchSender sender;
-  private final boolean upsert;
   private final Progress progress;
   private final AtomicInteger finishedBatchCount = new AtomicInteger();
   private final AtomicLong rowCount = new AtomicLong();
@@ -31,21 +33,19 @@ final class LoadScheduler {
   private volatile boolean commitsInOrder;
   private volatile boolean hasFailed;
 
-  LoadScheduler(
-      Coordinators coordinators,
-      ResumePlanner planner,
-      BatchSender sender,
-      boolean upsert,
-      Progress progress) {
+  LoadScheduler(Coordinators coordinators, LoadJob job, BatchSender sender, Progress progress) {
     this.coordinators = coordinators;
-    this.planner = planner;
+    this.job = job;
+    planner = new ResumePlanner(job, HistorySnapshot.EMPTY);
     this.sender = sender;
-    this.upsert = upsert;
     this.progress = progress;
   }
 
   /** Loads one stage after the other, and returns whether every batch is committed. */
-  boolean loadStages(List<List<BatchFiles>> stages, int jobCount) {
+  boolean loadStages(List<List<BatchFiles>> stages, int jobCount) throws IOException, SQLException {
+    if (!job.listDirectories().isEmpty()) {
+      planner = readPlanner();
+    }
     stages.forEach(batches -> loadBatches(batches, jobCount));
     int batchCount = stages.stream().mapToInt(List::size).sum();
     if (batchCount > 1) {
@@ -63,7 +63,7 @@ final class LoadScheduler {
   }
 
   private void loadBatches(List<BatchFiles> batches, int jobCount) {
-    commitsInOrder = upsert;
+    commitsInOrder = job.isUpsert;
     try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
       // True once every batch before the next one is committed; false if one is not.
       CompletableFuture<Boolean> prefix = CompletableFuture.completedFuture(true);
@@ -86,7 +86,7 @@ final class LoadScheduler {
       return reportFailure(
           batch,
           ConnectionOptions.describeError(e)
-              + (Coordinators.isTransient(e) && !batch.identifiedByContent()
+              + (Coordinators.isTransient(e) && !batch.isDirectory()
                   ? "\nThe batch may have committed. To load it exactly once, repeat the command with --batch-id "
                       + batch.name()
                   : ""));
@@ -108,25 +108,30 @@ final class LoadScheduler {
         if (!SqlState.EXCLUSION_VIOLATION.getCode().equals(e.getSQLState())) {
           throw e;
         }
-        TargetCatalog catalog = coordinators.runWithRetries("catalog", TargetCatalog::readCatalog);
-        batchPlanner = batchPlanner.withCommittedVersions(catalog.committedVersions());
-        planner = batchPlanner;
-        if (batchPlanner.mayHaveUnlistedLoad(batch)) {
-          throw new SqlException(
-              SqlState.UNIQUE_VIOLATION,
-              "%s or a copy of it was loaded in a batch that is too old to be compared with its files"
-                  .formatted(batch.directory()),
-              "Move it out of the command's paths, or pass --duplicates load if it is further data from another path.");
+        long knownVersion = batchPlanner.getKnownVersion();
+        batchPlanner = readPlanner();
+        if (batchPlanner.getKnownVersion() == knownVersion) {
+          throw e;
         }
+        planner = batchPlanner;
       }
     }
+  }
+
+  private ResumePlanner readPlanner() throws IOException, SQLException {
+    Set<Integer> tableOids = new HashSet<>();
+    job.listDirectories().forEach(directory -> tableOids.addAll(directory.filesByTable.keySet()));
+    return new ResumePlanner(
+        job,
+        coordinators.runWithRetries(
+            "load history", connection -> HistorySnapshot.readHistory(connection, tableOids)));
   }
 
   private boolean executePlan(
       BatchFiles batch, ResumePlanner batchPlanner, CompletableFuture<Boolean> predecessors)
       throws IOException, SQLException {
     ResumePlanner.Plan plan = batchPlanner.planBatch(batch);
-    sender.reportSkippedFiles(batch, plan, batchPlanner);
+    sender.reportSkippedFiles(batch, plan);
     if (plan.remainingFiles().files().isEmpty()) {
       finishedBatchCount.incrementAndGet();
       return true;
@@ -156,8 +161,7 @@ final class LoadScheduler {
 
   private boolean reportFailure(BatchFiles batch, String message) {
     hasFailed = true;
-    progress.printWarning(
-        "cohash: " + (batch.identifiedByContent() ? batch.name() + ": " : "") + message);
+    progress.printWarning("cohash: " + (batch.isDirectory() ? batch.name() + ": " : "") + message);
     return false;
   }
 }

@@ -31,13 +31,18 @@ final class PendingBatchId implements Closeable {
   private final boolean isReused;
 
   /** Reads the id that an earlier command left for these files, or stores that of {@code batch}. */
-  PendingBatchId(Path stateDirectory, long clusterId, TargetCatalog catalog, BatchFiles batch)
+  PendingBatchId(
+      Path stateDirectory,
+      long clusterId,
+      TargetCatalog catalog,
+      FileInspector inspector,
+      BatchFiles batch)
       throws IOException {
     List<String> targets = new ArrayList<>(List.of(Long.toString(clusterId)));
     List<String> contents = new ArrayList<>();
     for (BatchFiles.TableFile file : batch.files()) {
       targets.add(catalog.getTable(file).id() + " " + file.path().toRealPath().toUri());
-      contents.add(targets.getLast() + " " + ResumePlanner.hashFile(file));
+      contents.add(targets.getLast() + " " + inspector.getContentHash(file));
     }
     stateFile = Files.createDirectories(stateDirectory).resolve("load-" + hashLines(targets));
     channel = FileChannel.open(stateFile, CREATE, READ, WRITE);

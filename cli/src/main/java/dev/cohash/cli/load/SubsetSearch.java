@@ -17,8 +17,8 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Finds the subsets of a directory's files that have given fingerprints, since a batch id has no
- * hash of a single file.
+ * Finds the subsets of a directory's files that have given fingerprints, since a legacy batch id
+ * has no hash of each file.
  */
 final class SubsetSearch {
   /** Limits subsets times files: every subset of 16 files, or all but any one of 1,024. */

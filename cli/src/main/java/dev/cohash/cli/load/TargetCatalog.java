@@ -27,14 +27,10 @@ import java.util.TreeMap;
  *
  * @param tables by {@code schema.table}, and by the name alone if the search path finds that: their
  *     columns, with the OID as the id; keys are the server's concern
- * @param committedVersions the load version of each recent batch id
  */
-record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersions) {
+record TargetCatalog(Map<String, Table> tables) {
   /** Behind a pooler, a session's setting would also apply to other clients. */
-  private static final String BEGIN_WITH_DEADLINE = "BEGIN; SET LOCAL cohash.deadline = '1min'";
-
-  /** {@code cohash.batches} omits older ids of directories once it lists this many. */
-  static final int MAX_LISTED_ID_COUNT = 200_000;
+  static final String BEGIN_WITH_DEADLINE = "BEGIN; SET LOCAL cohash.deadline = '1min'";
 
   private static final String COLUMNS_QUERY =
       """
@@ -45,11 +41,9 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
         JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
       WHERE nspname NOT IN ('pg_catalog', 'information_schema', 'cohash')
         AND relkind = 'r' AND attnum > 0 ORDER BY c.oid, attnum""";
-  private static final String BATCHES_QUERY =
-      "SELECT batch_id, load_version FROM cohash.batches WHERE state = 'committed' AND batch_id IS NOT NULL";
 
   static TargetCatalog readCatalog(Connection connection) throws SQLException {
-    TargetCatalog catalog = new TargetCatalog(new TreeMap<>(), new HashMap<>());
+    TargetCatalog catalog = new TargetCatalog(new TreeMap<>());
     try (Statement statement = connection.createStatement()) {
       statement.execute(BEGIN_WITH_DEADLINE);
       Map<RelationName, Integer> oids = new HashMap<>();
@@ -76,9 +70,6 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
               catalog.tables.put(name.localName(), table);
             }
           });
-      for (ResultSet row = statement.executeQuery(BATCHES_QUERY); row.next(); ) {
-        catalog.committedVersions.put(row.getString(1), row.getLong(2));
-      }
       statement.execute("COMMIT");
     }
     return catalog;

@@ -1,83 +1,29 @@
 package dev.cohash.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
-import com.google.common.hash.Hashing;
-import dev.cohash.cli.load.ResumePlanner.DuplicateAction;
-import dev.cohash.common.catalog.Column;
-import dev.cohash.common.catalog.RelationName;
-import dev.cohash.common.type.DataType;
+import dev.cohash.cli.load.LoadJob.DuplicateAction;
+import dev.cohash.coordinator.history.LegacyBatchId;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResumePlannerTest {
   @TempDir Path directory;
 
   @TempDir Path rootDirectory;
-  private final Map<String, Long> versionsByBatchId = new HashMap<>();
-
-  @Test
-  void stopsAtADuplicateThatAConcurrentCommandCommitted() throws IOException {
-    BatchFiles first = writeBatch("first");
-    BatchFiles second = writeBatch("second");
-    ResumePlanner secondPlanner = createPlanner(second);
-    String firstId = createPlanner(first).planBatch(first).batchId();
-    String exclusion = requireNonNull(secondPlanner.planBatch(second).exclusion());
-    List<String> words = Splitter.on(' ').splitToList(exclusion);
-
-    assertThat(words).hasSize(4).startsWith("0");
-    assertThat(firstId).contains(words.get(1)).doesNotContain(words.get(1) + words.get(2));
-    assertThat(secondPlanner.planBatch(second).batchId()).contains(words.get(1) + words.get(2));
-    assertThatThrownBy(
-            () -> secondPlanner.withCommittedVersions(Map.of(firstId, 1L)).planBatch(second))
-        .hasMessageContaining("loaded from another path");
-  }
-
-  @ParameterizedTest
-  @NullSource
-  @EnumSource(DuplicateAction.class)
-  void excludesALoadOfTheSamePathWithAnotherInode(@Nullable DuplicateAction action)
-      throws IOException {
-    BatchFiles batch = writeBatch("first");
-    String firstId = createPlanner(batch).planBatch(batch).batchId();
-    Files.move(directory.resolve("first"), directory.resolve("old"));
-    writeBatch("first");
-    ResumePlanner planner = createPlanner(batch, action);
-    ResumePlanner.Plan plan = planner.planBatch(batch);
-
-    assertThat(plan.batchId()).isNotEqualTo(firstId);
-    assertThat(firstId)
-        .contains(
-            Splitter.on(CharMatcher.anyOf(" +"))
-                .splitToList(requireNonNull(plan.exclusion()))
-                .getLast());
-    assertThat(
-            planner
-                .withCommittedVersions(Map.of(firstId, 1L))
-                .planBatch(batch)
-                .remainingFiles()
-                .files())
-        .isEmpty();
-  }
+  private final SimulatedLoader loader = new SimulatedLoader();
 
   @Test
   void stopsAtAMovedDirectoryWhoseRowsAllChanged() throws IOException {
@@ -88,25 +34,11 @@ class ResumePlannerTest {
       directory = Files.move(directory, rootDirectory.resolve(name));
       writeNote(name + "/0.csv", name);
 
-      assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("moved and changed");
+      assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("unknown which");
       assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
-          .hasMessageContaining("moved and changed");
+          .hasMessageContaining("unknown which");
       assertThat(commitDirectory(DuplicateAction.LOAD)).containsExactly("0.csv");
     }
-  }
-
-  @Test
-  void excludesTheIdsThatAFullListOmits() throws IOException {
-    BatchFiles batch = writeBatch("first");
-    for (long version = 1; version <= TargetCatalog.MAX_LISTED_ID_COUNT; version++) {
-      versionsByBatchId.put("other-" + version, version);
-    }
-    ResumePlanner planner = createPlanner(batch).withCommittedVersions(versionsByBatchId);
-
-    assertThat(planner.planBatch(batch).exclusion()).startsWith("0 ");
-    versionsByBatchId.remove("other-1");
-    assertThat(planner.withCommittedVersions(versionsByBatchId).planBatch(batch).exclusion())
-        .startsWith(TargetCatalog.MAX_LISTED_ID_COUNT + " ");
   }
 
   @Test
@@ -116,45 +48,17 @@ class ResumePlannerTest {
       writeNote(name + "/notes.csv", name);
     }
 
-    assertThat(BatchFiles.resolveArguments(List.of(rootDirectory.toString()), null))
+    assertThat(BatchFiles.resolveArguments(List.of(rootDirectory.toString()), null, false))
         .map(BatchFiles::name)
         .isEqualTo(names);
   }
 
   @Test
   void takesNoSchemaNameForAPartOfATableName() {
-    TargetCatalog catalog = createCatalog(Map.of());
+    TargetCatalog catalog = loader.getCatalog();
 
     assertThat(catalog.getTable("No-tes").id()).isOne();
     assertThatThrownBy(() -> catalog.getTable("no.tes")).hasMessageContaining("does not exist");
-  }
-
-  @Test
-  void upsertsFilesThatChangedBackOnceForEachChange() throws IOException {
-    BatchFiles batch = writeBatch("export");
-    Map<String, Long> committedVersions = new HashMap<>();
-    for (String note : List.of("x", "y", "x", "y", "z", "x")) {
-      Files.writeString(batch.files().getFirst().path(), "note\n" + note + "\n");
-      ResumePlanner planner =
-          new ResumePlanner(
-              createCatalog(committedVersions),
-              List.of(batch),
-              null,
-              true,
-              _ -> new PathValues(List.of(), List.of(), List.of()),
-              ResumePlannerTest::hashRows);
-      ResumePlanner.Plan plan = planner.planBatch(batch);
-      assertThat(plan.remainingFiles()).isEqualTo(batch);
-      assertThat(committedVersions.put(plan.batchId(), committedVersions.size() + 1L)).isNull();
-
-      assertThat(
-              planner
-                  .withCommittedVersions(committedVersions)
-                  .planBatch(batch)
-                  .remainingFiles()
-                  .files())
-          .isEmpty();
-    }
   }
 
   @Test
@@ -172,30 +76,6 @@ class ResumePlannerTest {
   }
 
   @Test
-  void stopsIfTheSearchForLoadedFilesIsIncomplete() throws IOException {
-    writeFiles(0, 21);
-    commitDirectory(null);
-    Files.delete(directory.resolve("0.csv"));
-
-    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("unknown which");
-    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
-        .hasMessageContaining("unknown which");
-    assertThat(commitDirectory(DuplicateAction.LOAD)).hasSize(20);
-  }
-
-  @Test
-  void stopsIfOnlyTheFilesOfAnEarlierLoadRemain() throws IOException {
-    writeFiles(0, 1);
-    commitDirectory(null);
-    writeFiles(1, 3);
-    commitDirectory(DuplicateAction.SKIP);
-    Files.delete(directory.resolve("2.csv"));
-
-    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
-        .hasMessageContaining("unknown which");
-  }
-
-  @Test
   void stopsAtReplacedFiles() throws IOException {
     writeFiles(0, 1);
     commitDirectory(null);
@@ -208,33 +88,15 @@ class ResumePlannerTest {
 
   @ParameterizedTest
   @CsvSource({"false,", "true,", "false, SKIP", "true, SKIP"})
-  void stopsIfTheLargestFileChanged(boolean isDeleted, @Nullable DuplicateAction action)
-      throws IOException {
+  void stopsAtAnEditedFile(boolean isRenamed, @Nullable DuplicateAction action) throws IOException {
     writeFiles(9, 11);
     commitDirectory(null);
     Files.writeString(directory.resolve("10.csv"), "note\n10\nappended");
-    if (isDeleted) {
-      Files.delete(directory.resolve("10.csv"));
+    if (isRenamed) {
+      Files.move(directory.resolve("10.csv"), directory.resolve("11.csv"));
     }
 
     assertThatThrownBy(() -> commitDirectory(action)).hasMessageContaining("has changed");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void stopsAtARenamedDirectory(boolean hasAnchor) throws IOException {
-    selectDirectory("first");
-    writeFiles(0, 2);
-    commitDirectory(null, "east");
-    if (!hasAnchor) {
-      String batchId = versionsByBatchId.keySet().iterator().next();
-      versionsByBatchId.put(batchId.replaceFirst("@\\w+-", "@"), versionsByBatchId.remove(batchId));
-    }
-    directory = Files.move(directory, directory.resolveSibling("done"));
-
-    assertThatThrownBy(() -> commitDirectory(null, "east")).hasMessageContaining("#day@");
-    assertThat(commitDirectory(DuplicateAction.SKIP, "east")).isEmpty();
-    assertThat(commitDirectory(null, "west")).hasSize(2);
   }
 
   @Test
@@ -245,21 +107,9 @@ class ResumePlannerTest {
     directory = Files.move(directory, rootDirectory.resolve("done"));
     writeFiles(10, 11);
 
-    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("as batch day@");
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("another path");
     assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("10.csv");
     assertThat(commitDirectory(null)).isEmpty();
-  }
-
-  @Test
-  void stopsAtARenamedDirectoryThatLostASmallerFile() throws IOException {
-    selectDirectory("first");
-    writeFiles(9, 11);
-    commitDirectory(null);
-    directory = Files.move(directory, rootDirectory.resolve("done"));
-    Files.delete(directory.resolve("9.csv"));
-
-    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
-        .hasMessageContaining("largest file");
   }
 
   @ParameterizedTest
@@ -290,9 +140,9 @@ class ResumePlannerTest {
       Files.writeString(directory.resolve(index + ".csv"), "note\n%d\nadded".formatted(index));
     }
 
-    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("has rows that");
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("may have rows that");
     assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
-        .hasMessageContaining("has rows that");
+        .hasMessageContaining("may have rows that");
     assertThat(commitDirectory(DuplicateAction.LOAD)).hasSize(fileCount);
   }
 
@@ -306,7 +156,7 @@ class ResumePlannerTest {
       Files.writeString(directory.resolve(index + ".csv"), "note\nreplaced" + index);
     }
 
-    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("the file 9.csv");
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("unknown which");
   }
 
   @ParameterizedTest
@@ -358,16 +208,16 @@ class ResumePlannerTest {
       selectDirectory("parent" + index);
       writeFiles(index, index + 1);
       Files.writeString(directory.resolve("empty.csv"), "the longest header\n");
-
       assertThat(commitDirectory(null)).hasSize(2);
     }
+
     directory = Files.move(directory, directory.resolveSibling("done"));
-    assertThat(commitDirectory(DuplicateAction.SKIP)).isEmpty();
+    commitDirectory(DuplicateAction.SKIP);
     directory = Files.move(directory, directory.resolveSibling("day"));
     moveDirectory("archive");
     writeFiles(2, 3);
-
-    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("2.csv");
+    commitDirectory(DuplicateAction.SKIP);
+    assertThat(loader.listRows()).containsExactly("0", "1", "2");
   }
 
   @Test
@@ -381,30 +231,6 @@ class ResumePlannerTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void stopsAtAnEditedDirectoryThatWasLoadedFromTwoPaths(boolean editsAllFiles) throws IOException {
-    selectDirectory("first");
-    writeFiles(100, 115);
-    commitDirectory(null);
-    directory = Files.move(directory, directory.resolveSibling("old"));
-    writeFiles(10, 11);
-    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("10.csv");
-    directory = Files.move(directory, directory.resolveSibling("corrected"));
-    for (int index = 100; index < 115; index++) {
-      Path path = directory.resolve(index + ".csv");
-      String hash = ResumePlanner.hashFile(new BatchFiles.TableFile("", path, Files.size(path)));
-      String anchor = "@" + hash.substring(0, DirectoryBatchId.ANCHOR_CHARS);
-      if (editsAllFiles
-          || versionsByBatchId.keySet().stream().anyMatch(id -> id.contains(anchor))) {
-        Files.writeString(path, "note\n%d\nadded".formatted(index));
-      }
-    }
-
-    assertThatThrownBy(() -> commitDirectory(null))
-        .hasMessageContaining(editsAllFiles ? "has rows that" : "the file");
-  }
-
   @Test
   void stopsAtTheConcatenatedRowsOfTwoLoadedDirectories() throws IOException {
     writeNote("day-1/0.csv", "a\nb\nc");
@@ -415,44 +241,7 @@ class ResumePlannerTest {
     writeNote("month/0.csv", "a\nb\nc\nd\ne\nf");
 
     assertThatThrownBy(() -> commitDirectories("", null, false))
-        .hasMessageContaining("has rows that");
-  }
-
-  /** An id records the smallest of 2 files, and not the smallest of 30. */
-  @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "30, false", "30, true"})
-  void commitsNoFileThatWasMovedFromALaterDirectory(int fileCount, boolean isTargetLoaded)
-      throws IOException {
-    directory = Files.createDirectory(rootDirectory.resolve("inbox"));
-    writeFiles(9, 9 + fileCount);
-    Path archive = Files.createDirectory(rootDirectory.resolve("archive"));
-    if (isTargetLoaded) {
-      writeNote("archive/old.csv", "old");
-    }
-    commitDirectories("", null, false);
-    Map<String, Long> expectedVersions = Map.copyOf(versionsByBatchId);
-    Files.move(directory.resolve("9.csv"), archive.resolve("9.csv"));
-
-    assertThatThrownBy(() -> commitDirectories("", DuplicateAction.SKIP, false))
-        .hasMessageContaining("unknown which");
-    assertThat(versionsByBatchId).isEqualTo(expectedVersions);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "all"})
-  void commitsNoFileOfASubdividedDirectory(String path) throws IOException {
-    directory = Files.createDirectories(rootDirectory.resolve(path));
-    writeFiles(0, 30);
-    commitDirectories("", null, false);
-    Map<String, Long> expectedVersions = Map.copyOf(versionsByBatchId);
-    for (int index = 0; index < 30; index++) {
-      Path target = Files.createDirectory(rootDirectory.resolve("day-" + index));
-      Files.move(directory.resolve(index + ".csv"), target.resolve("notes.csv"));
-    }
-
-    assertThatThrownBy(() -> commitDirectories("", null, false))
-        .hasMessageContaining("unknown which");
-    assertThat(versionsByBatchId).isEqualTo(expectedVersions);
+        .hasMessageContaining("may have rows that");
   }
 
   @Test
@@ -476,28 +265,12 @@ class ResumePlannerTest {
       Files.createSymbolicLink(directory.resolve(name), rootDirectory.resolve("external.csv"));
     }
 
-    assertThat(BatchFiles.resolveArguments(List.of(directory.toString()), null).getFirst().files())
+    assertThat(
+            BatchFiles.resolveArguments(List.of(directory.toString()), null, false)
+                .getFirst()
+                .files())
         .map(file -> file.path().getFileName().toString())
         .containsExactly("notes.a.csv", "notes.v2.csv", "tags.csv");
-  }
-
-  @Test
-  void omitsASymbolicLinkToASubdirectoryButNotToASibling() throws IOException {
-    writeNote("day-1/part/notes.csv", "x");
-    Path target = rootDirectory.resolve("day-1/part/notes.csv");
-    Files.createDirectory(rootDirectory.resolve("day-2"));
-    for (String name : List.of("notes.csv", "tags.csv", "day-1/notes.csv", "day-2/notes.csv")) {
-      Files.createSymbolicLink(rootDirectory.resolve(name), target);
-    }
-
-    assertThat(BatchFiles.resolveArguments(List.of(rootDirectory.toString()), null))
-        .map(
-            batch ->
-                batch.files().stream()
-                    .map(file -> rootDirectory.relativize(file.path()).toString())
-                    .toList())
-        .containsExactly(
-            List.of("tags.csv"), List.of("day-1/part/notes.csv"), List.of("day-2/notes.csv"));
   }
 
   @Test
@@ -511,24 +284,6 @@ class ResumePlannerTest {
     assertThat(commitDirectory(DuplicateAction.SKIP)).hasSize(2);
   }
 
-  @Test
-  void recognizesAnIdWithoutAPath() throws IOException {
-    selectDirectory("first");
-    writeFiles(0, 1);
-    String hash =
-        Hashing.sha256()
-            .newHasher()
-            .putInt(1)
-            .putLong(6)
-            .putString("note\n0", UTF_8)
-            .hash()
-            .toString();
-    versionsByBatchId.put("day@" + hash.substring(0, 24), 1L);
-
-    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("as batch day@");
-    assertThat(commitDirectory(DuplicateAction.SKIP)).isEmpty();
-  }
-
   @ParameterizedTest
   @CsvSource({"day-1/late.csv, ''", "day-1/late.csv, day-1", "day-1/0.csv, ''", "day-0/0.csv, ''"})
   void stopsAnUpsertThatPrecedesACommittedDirectory(String changedPath, String argument)
@@ -538,7 +293,8 @@ class ResumePlannerTest {
     upsertDirectories("");
     writeNote(changedPath, "x");
 
-    assertThatThrownBy(() -> upsertDirectories(argument)).hasMessageContaining("rows of day-2");
+    assertThatThrownBy(() -> upsertDirectories(argument))
+        .hasMessageMatching(".*newer rows of .*day-2.*");
   }
 
   @ParameterizedTest
@@ -557,7 +313,8 @@ class ResumePlannerTest {
     if (action == DuplicateAction.LOAD) {
       assertThat(upsertDirectories("")).isEqualTo(3);
     } else {
-      assertThatThrownBy(() -> upsertDirectories("")).hasMessageContaining("rows of corrections");
+      assertThatThrownBy(() -> upsertDirectories(""))
+          .hasMessageMatching(".*newer rows of .*corrections.*");
     }
   }
 
@@ -592,30 +349,8 @@ class ResumePlannerTest {
     return commitDirectories(path, null, true);
   }
 
-  /** Records the planned batches as committed, and returns the number of their files. */
-  private int commitDirectories(String path, @Nullable DuplicateAction action, boolean upsert)
-      throws IOException {
-    List<BatchFiles> batches =
-        BatchFiles.resolveArguments(List.of("notes=" + rootDirectory.resolve(path)), null);
-    ResumePlanner planner =
-        new ResumePlanner(
-            createCatalog(Map.copyOf(versionsByBatchId)),
-            batches,
-            action,
-            upsert,
-            _ -> new PathValues(List.of(), List.of(), List.of()),
-            ResumePlannerTest::hashRows);
-    int fileCount = 0;
-    for (BatchFiles batch : batches) {
-      ResumePlanner.Plan plan = planner.planBatch(batch);
-      versionsByBatchId.putIfAbsent(plan.batchId(), versionsByBatchId.size() + 1L);
-      fileCount += plan.remainingFiles().files().size();
-    }
-    return fileCount;
-  }
-
   @Test
-  void recognizesAnIdThatRecordsNoPartitionValues() throws IOException {
+  void recognizesALoadThatHadNoPartitionValues() throws IOException {
     writeFiles(0, 1);
     commitDirectory(null);
 
@@ -625,52 +360,18 @@ class ResumePlannerTest {
   }
 
   @Test
-  void stopsAtALoadedDirectoryWithOtherPartitionValues() throws IOException {
-    writeFiles(0, 1);
-    commitDirectory(null, "east");
-
-    assertThatThrownBy(() -> commitDirectory(null, "west"))
-        .hasMessageContaining("partition values");
-    assertThat(commitDirectory(DuplicateAction.SKIP, "west")).isEmpty();
-    assertThatThrownBy(() -> commitDirectory(DuplicateAction.LOAD, "west"))
-        .hasMessageContaining("partition values");
-  }
-
-  @Test
-  void stopsAtAddedFilesAfterATableWasRecreated() throws IOException {
-    Files.writeString(directory.resolve("notes.csv"), "note\nx\n");
-    Files.writeString(directory.resolve("tags.csv"), "note\ny\n");
-    versionsByBatchId.put(planTwoTables(2).batchId(), 1L);
-    Files.writeString(directory.resolve("notes.2.csv"), "note\nz\n");
-
-    assertThatThrownBy(() -> planTwoTables(3)).hasMessageContaining("unknown which");
-  }
-
-  @Test
   void findsAddedFilesAfterEachMove() throws IOException {
     selectDirectory("first");
     writeFiles(0, 2);
     commitDirectory(null);
     moveDirectory("second");
     writeFiles(2, 4);
-    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("2 of its 4 files");
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("2 of 4");
     assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("2.csv", "3.csv");
     moveDirectory("first");
     writeFiles(4, 5);
 
     assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("4.csv");
-  }
-
-  @Test
-  void stopsAtAMovedDirectoryWithTooManyFilesToSearch() throws IOException {
-    selectDirectory("first");
-    writeFiles(20, 40);
-    commitDirectory(null);
-    selectDirectory("second");
-    writeFiles(10, 50);
-
-    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
-        .hasMessageContaining("unknown which");
   }
 
   @Test
@@ -690,20 +391,6 @@ class ResumePlannerTest {
   }
 
   @Test
-  void stopsAtAMovedDirectoryWhoseTableGainedAPartitionColumn() throws IOException {
-    selectDirectory("first");
-    writeFiles(0, 1);
-    commitDirectory(null, "east");
-    moveDirectory("second");
-
-    assertThatThrownBy(() -> commitDirectory(null, "2024", "east"))
-        .hasMessageContaining("partition values");
-    assertThat(commitDirectory(DuplicateAction.SKIP, "2024", "east")).isEmpty();
-    writeFiles(1, 2);
-    assertThat(commitDirectory(DuplicateAction.SKIP, "2024", "east")).containsExactly("1.csv");
-  }
-
-  @Test
   void loadsAllFilesOfAnotherPartition() throws IOException {
     selectDirectory("first");
     writeFiles(0, 1);
@@ -712,20 +399,6 @@ class ResumePlannerTest {
     writeFiles(0, 2);
 
     assertThat(commitDirectory(null, "west")).containsExactly("0.csv", "1.csv");
-  }
-
-  @Test
-  void recognizesAnIdWithoutAnAnchor() throws IOException {
-    selectDirectory("first");
-    writeFiles(0, 1);
-    commitDirectory(null);
-    String batchId = versionsByBatchId.keySet().iterator().next();
-    versionsByBatchId.put(batchId.replaceFirst("@\\w+-", "@"), versionsByBatchId.remove(batchId));
-
-    assertThat(commitDirectory(null)).isEmpty();
-    moveDirectory("second");
-    writeFiles(1, 2);
-    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("1.csv");
   }
 
   @ParameterizedTest
@@ -743,8 +416,153 @@ class ResumePlannerTest {
       Files.delete(directory.resolve("9.csv"));
     }
 
-    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("unknown which");
+    assertThatThrownBy(() -> commitDirectory(null))
+        .hasMessageMatching(".*(unknown which|another path).*");
     assertThat(commitDirectory(DuplicateAction.LOAD)).contains("10.csv");
+  }
+
+  @Test
+  void upsertsFilesThatChangedBackOnceForEachChange() throws IOException {
+    for (String note : List.of("x", "y", "x", "y", "z", "x")) {
+      writeNote("export/notes.csv", note);
+      assertThat(upsertDirectories("export")).isOne();
+      assertThat(upsertDirectories("export")).isZero();
+    }
+  }
+
+  @Test
+  void continuesAfterARemovedFileOnlyWithAnOption() throws IOException {
+    writeFiles(0, 21);
+    commitDirectory(null);
+    Files.delete(directory.resolve("0.csv"));
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("unknown which");
+    assertThat(commitDirectory(DuplicateAction.SKIP)).isEmpty();
+    assertThat(commitDirectory(DuplicateAction.LOAD)).hasSize(20);
+  }
+
+  @Test
+  void stopsAtARenamedDirectoryWhateverItsPartitionValues() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 2);
+    commitDirectory(null, "east");
+    directory = Files.move(directory, directory.resolveSibling("done"));
+
+    for (String region : List.of("east", "west")) {
+      assertThatThrownBy(() -> commitDirectory(null, region)).hasMessageContaining("another path");
+      assertThat(commitDirectory(DuplicateAction.SKIP, region)).isEmpty();
+    }
+    assertThat(commitDirectory(DuplicateAction.LOAD, "west")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtAnEditedDirectoryThatWasLoadedFromTwoPaths(boolean editsAllFiles) throws IOException {
+    selectDirectory("first");
+    writeFiles(100, 115);
+    commitDirectory(null);
+    directory = Files.move(directory, directory.resolveSibling("old"));
+    writeFiles(10, 11);
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("10.csv");
+    directory = Files.move(directory, directory.resolveSibling("corrected"));
+    for (int index = editsAllFiles ? 100 : 114; index < 115; index++) {
+      Files.writeString(directory.resolve(index + ".csv"), "note\n%d\nadded".formatted(index));
+    }
+
+    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
+        .hasMessageContaining("unknown which");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsAFileThatWasMovedFromALaterDirectory(boolean isTargetLoaded) throws IOException {
+    directory = Files.createDirectory(rootDirectory.resolve("inbox"));
+    writeFiles(9, 39);
+    Path archive = Files.createDirectory(rootDirectory.resolve("archive"));
+    if (isTargetLoaded) {
+      writeNote("archive/old.csv", "old");
+    }
+    commitDirectories("", null, false);
+    Files.move(directory.resolve("9.csv"), archive.resolve("9.csv"));
+
+    assertThatThrownBy(() -> commitDirectories("", null, false))
+        .hasMessageContaining("another path");
+    assertThat(commitDirectories("", DuplicateAction.SKIP, false)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "all"})
+  void skipsTheFilesOfASubdividedDirectory(String path) throws IOException {
+    directory = Files.createDirectories(rootDirectory.resolve(path));
+    writeFiles(0, 30);
+    commitDirectories("", null, false);
+    for (int index = 0; index < 30; index++) {
+      Path target = Files.createDirectory(rootDirectory.resolve("day-" + index));
+      Files.move(directory.resolve(index + ".csv"), target.resolve("notes.csv"));
+    }
+
+    assertThatThrownBy(() -> commitDirectories("", null, false))
+        .hasMessageContaining("another path");
+    assertThat(commitDirectories("", DuplicateAction.SKIP, false)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void omitsASymbolicLinkUnlessItSuppliesAValueOrRepeatsAnUpsert(boolean upsert)
+      throws IOException {
+    writeNote("day-1/part/notes.csv", "x");
+    Path target = rootDirectory.resolve("day-1/part/notes.csv");
+    for (String name :
+        List.of("notes.csv", "tags.csv", "day-1/notes.csv", "day-2/notes.csv", "y=1/notes.csv")) {
+      Files.createDirectories(rootDirectory.resolve(name).getParent());
+      Files.createSymbolicLink(rootDirectory.resolve(name), target);
+    }
+    Files.createSymbolicLink(rootDirectory.resolve("current"), target.getParent());
+
+    assertThat(BatchFiles.resolveArguments(List.of(rootDirectory.toString()), null, upsert))
+        .flatMap(BatchFiles::files)
+        .map(file -> rootDirectory.relativize(file.path()).toString())
+        .containsExactlyElementsOf(
+            Stream.of("tags.csv", "day-1/part/notes.csv", "day-2/notes.csv", "y=1/notes.csv")
+                .filter(name -> upsert || !name.startsWith("day-2"))
+                .toList());
+  }
+
+  @Test
+  void stopsAtALinkToASiblingThatAnotherCommandLoaded() throws IOException {
+    writeNote("day-1/notes.csv", "x");
+    commitDirectories("day-1", null, false);
+    Files.createSymbolicLink(
+        Files.createDirectory(rootDirectory.resolve("latest")).resolve("notes.csv"),
+        rootDirectory.resolve("day-1/notes.csv"));
+
+    assertThatThrownBy(() -> commitDirectories("latest", null, false))
+        .hasMessageContaining("another path");
+  }
+
+  @Test
+  void stopsAtALoadedDirectoryWithOtherPartitionValues() throws IOException {
+    writeFiles(0, 1);
+    commitDirectory(null, "east");
+
+    assertThatThrownBy(() -> commitDirectory(null, "west"))
+        .hasMessageContaining("partition values");
+    assertThat(commitDirectory(DuplicateAction.SKIP, "west")).isEmpty();
+    assertThat(commitDirectory(null, "2024", "east")).isEmpty();
+    assertThat(commitDirectory(DuplicateAction.LOAD, "west")).hasSize(1);
+  }
+
+  @Test
+  void findsTheAddedFilesOfAMovedDirectoryWhoseTableGainedAPartitionColumn() throws IOException {
+    selectDirectory("first");
+    writeFiles(20, 40);
+    commitDirectory(null, "east");
+    moveDirectory("second");
+    writeFiles(40, 60);
+
+    assertThatThrownBy(() -> commitDirectory(null, "2024", "east"))
+        .hasMessageContaining("20 of 40");
+    assertThat(commitDirectory(DuplicateAction.SKIP, "2024", "east")).hasSize(20);
   }
 
   @Test
@@ -756,21 +574,52 @@ class ResumePlannerTest {
     writeFiles(1, 2);
     selectDirectory("current");
     writeFiles(2, 3);
-    List<BatchFiles> batches = BatchFiles.resolveArguments(List.of("notes=" + rootDirectory), null);
-    ResumePlanner planner =
-        new ResumePlanner(
-            createCatalog(versionsByBatchId),
-            batches,
-            DuplicateAction.SKIP,
-            false,
-            _ -> new PathValues(List.of(), List.of(), List.of()),
-            ResumePlannerTest::hashRows);
 
-    assertThatThrownBy(() -> planner.planBatch(batches.getLast()))
+    assertThatThrownBy(() -> commitDirectories("", DuplicateAction.SKIP, false))
         .hasMessageContaining("has changed");
-    assertThat(planner.planBatch(batches.getFirst()).remainingFiles().files())
-        .map(file -> file.path().getFileName().toString())
-        .containsExactly("1.csv");
+    assertThat(loader.listRows()).containsExactly("0", "1");
+  }
+
+  /** The fingerprints and the anchor are those that the releases gave to this directory. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "day@fa9bfc82e477417bbe629a61_d4175d359ad807e52c9d8b83_%s_1",
+        "day@9f44b1c9-fa9bfc82e477417bbe629a61_d4175d359ad807e52c9d8b83_%s_1",
+        "7~day@wh00000000/@9f44b1c9-fa9bfc82e477417bbe629a61_d4175d359ad807e52c9d8b83_%s_1"
+      })
+  void resumesFromALegacyId(String format) throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 1);
+    loader.addLegacyId(
+        format.formatted(LegacyBatchId.hashLocation(directory.toRealPath().toUri().toString())));
+
+    assertThat(commitDirectory(null)).isEmpty();
+    moveDirectory("second");
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("another path");
+    writeFiles(1, 2);
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("1.csv");
+    assertThat(commitDirectory(null)).isEmpty();
+  }
+
+  @Test
+  void stopsAtALegacyIdWithoutAPath() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 1);
+    loader.addLegacyId("day@80df250fe2e27df290f580a9");
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("another path");
+    assertThat(commitDirectory(DuplicateAction.SKIP)).isEmpty();
+  }
+
+  private int commitDirectories(String path, @Nullable DuplicateAction action, boolean upsert)
+      throws IOException {
+    return loader.loadDirectories(rootDirectory.resolve(path), action, upsert).size();
+  }
+
+  private List<String> commitDirectory(@Nullable DuplicateAction action, String... pathValues)
+      throws IOException {
+    return loader.loadDirectories(directory, action, false, pathValues);
   }
 
   private void selectDirectory(String parentName) throws IOException {
@@ -779,27 +628,6 @@ class ResumePlannerTest {
 
   private void moveDirectory(String parentName) throws IOException {
     directory = Files.move(directory.getParent(), rootDirectory.resolve(parentName)).resolve("day");
-  }
-
-  private ResumePlanner.Plan planTwoTables(int tagsTableId) throws IOException {
-    List<Column> columns = List.of(new Column("note", DataType.TEXT, true));
-    TargetCatalog catalog =
-        new TargetCatalog(
-            Map.of(
-                "notes", TargetCatalog.createTable(1, RelationName.createPublic("notes"), columns),
-                "tags",
-                    TargetCatalog.createTable(
-                        tagsTableId, RelationName.createPublic("tags"), columns)),
-            versionsByBatchId);
-    List<BatchFiles> batches = BatchFiles.resolveArguments(List.of(directory.toString()), null);
-    return new ResumePlanner(
-            catalog,
-            batches,
-            null,
-            false,
-            _ -> new PathValues(List.of(), List.of(), List.of()),
-            ResumePlannerTest::hashRows)
-        .planBatch(batches.getFirst());
   }
 
   /**
@@ -811,62 +639,5 @@ class ResumePlannerTest {
       Path file = Files.writeString(directory.resolve(index + ".csv"), "note\n" + index);
       Files.setLastModifiedTime(file, FileTime.fromMillis(index < 2 ? 2000 : 1000));
     }
-  }
-
-  /** Records the planned batch as committed, and returns the names of its files. */
-  private List<String> commitDirectory(@Nullable DuplicateAction action, String... pathValues)
-      throws IOException {
-    List<BatchFiles> batches = BatchFiles.resolveArguments(List.of("notes=" + directory), null);
-    ResumePlanner.Plan plan =
-        new ResumePlanner(
-                createCatalog(versionsByBatchId),
-                batches,
-                action,
-                false,
-                _ -> new PathValues(List.of(pathValues), List.of(pathValues), List.of(pathValues)),
-                ResumePlannerTest::hashRows)
-            .planBatch(batches.getFirst());
-    versionsByBatchId.putIfAbsent(plan.batchId(), versionsByBatchId.size() + 1L);
-    return plan.remainingFiles().files().stream()
-        .map(file -> file.path().getFileName().toString())
-        .toList();
-  }
-
-  private static List<String> hashRows(BatchFiles.TableFile file) {
-    try {
-      return Files.readAllLines(file.path()).stream()
-          .skip(1)
-          .map(line -> RowSample.hashRow(1, List.of(line)))
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private BatchFiles writeBatch(String parentName) throws IOException {
-    Path path = Files.createDirectories(directory.resolve(parentName).resolve("day"));
-    Files.writeString(path.resolve("notes.csv"), "note\nx\n");
-    return BatchFiles.resolveArguments(List.of(path.toString()), null).getFirst();
-  }
-
-  private static ResumePlanner createPlanner(BatchFiles batch) {
-    return createPlanner(batch, null);
-  }
-
-  private static ResumePlanner createPlanner(BatchFiles batch, @Nullable DuplicateAction action) {
-    return new ResumePlanner(
-        createCatalog(Map.of()),
-        List.of(batch),
-        action,
-        false,
-        _ -> new PathValues(List.of(), List.of(), List.of()),
-        ResumePlannerTest::hashRows);
-  }
-
-  private static TargetCatalog createCatalog(Map<String, Long> committedVersions) {
-    List<Column> columns = List.of(new Column("note", DataType.TEXT, true));
-    return new TargetCatalog(
-        Map.of("notes", TargetCatalog.createTable(1, RelationName.createPublic("notes"), columns)),
-        committedVersions);
   }
 }

@@ -3,10 +3,12 @@ package dev.cohash.coordinator.monitoring;
 import static dev.cohash.coordinator.monitoring.ViewRows.createColumn;
 
 import com.google.common.collect.EvictingQueue;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
+import dev.cohash.coordinator.history.HistoryAccess;
 import dev.cohash.load.CommitRequest;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadResult;
@@ -84,10 +86,10 @@ public final class BatchLog {
     }
   }
 
-  SystemTable createView(Viewer viewer) {
+  SystemTable createView(Viewer viewer, Role role, Catalog catalog) {
     return ViewRows.createView(
         "batches",
-        () -> listRows(viewer),
+        () -> listRows(viewer, new HistoryAccess(role, catalog)),
         createColumn("batch_id", DataType.TEXT),
         createColumn("load_version", DataType.BIGINT),
         createColumn("state", DataType.TEXT),
@@ -98,7 +100,7 @@ public final class BatchLog {
         createColumn("detail", DataType.TEXT));
   }
 
-  private List<List<?>> listRows(Viewer viewer) {
+  private List<List<?>> listRows(Viewer viewer, HistoryAccess access) {
     List<List<?>> rows = new ArrayList<>();
     Set<@Nullable String> listedIds = new HashSet<>();
     for (BatchRecord record : listRecords()) {
@@ -107,7 +109,9 @@ public final class BatchLog {
       }
       rows.add(
           Arrays.<@Nullable Object>asList(
-              record.batchId(),
+              record.batchId() != null && access.canReadBatchId(record.batchId())
+                  ? record.batchId()
+                  : null,
               record.loadVersion(),
               record.state(),
               record.user(),
@@ -120,7 +124,7 @@ public final class BatchLog {
         .listRecentBatches(MAX_LISTED_BATCH_ID_COUNT)
         .forEach(
             (batchId, batch) -> {
-              if (!listedIds.contains(batchId)) {
+              if (!listedIds.contains(batchId) && access.canReadBatchId(batchId)) {
                 rows.add(
                     Arrays.<@Nullable Object>asList(
                         batchId, batch.loadVersion(), COMMITTED, null, null, null, null, null));

@@ -1,6 +1,8 @@
 package dev.cohash.coordinator.monitoring;
 
 import com.google.common.collect.ImmutableList;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.MessageTraffic;
@@ -60,13 +62,18 @@ public final class Monitoring implements AutoCloseable {
 
   /**
    * Returns the views of schema {@code cohash} as {@code viewer}, who is the role {@code
-   * loginRoleId}, sees them.
+   * loginRoleId} and acts as {@code role}, sees them.
    */
-  public List<SystemTable> listViews(Viewer viewer, long loginRoleId, Predicate<Table> canReadKey) {
+  public List<SystemTable> listViews(
+      Viewer viewer, long loginRoleId, Role role, Catalog catalog, Predicate<Table> canReadKey) {
     return ImmutableList.<SystemTable>builder()
         .addAll(ClusterViews.createViews(metadata, coordinators, totals))
         .add(ClusterViews.createSplitKeyView(metadata, canReadKey))
-        .add(nodeMetrics.createView(), queryLog.createView(viewer), batchLog.createView(viewer))
+        .add(
+            nodeMetrics.createView(),
+            queryLog.createView(viewer),
+            batchLog.createView(viewer, role, catalog))
+        .add(LoadedFilesView.createView(metadata, role, catalog))
         .add(queryLog.createRoundView(viewer), history.createView(loginRoleId))
         .build();
   }

@@ -351,7 +351,10 @@ public final class Session implements ClientSession {
                     .canReadColumns(current.role(), table.name(), table.primaryKey());
     List<SystemTable> tables =
         new ArrayList<>(
-            services.monitoring().listViews(current.createViewer(), loginRole.id(), canReadKey));
+            services
+                .monitoring()
+                .listViews(
+                    current.createViewer(), loginRole.id(), current.role(), catalog, canReadKey));
     tables.add(services.sessions().createView(current.createViewer()));
     tables.replaceAll(Session::makeCancelable);
     tables.addAll(temporaryTables.listTables());

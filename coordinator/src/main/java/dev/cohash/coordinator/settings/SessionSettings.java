@@ -5,8 +5,8 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.TimeZones;
+import dev.cohash.coordinator.history.FileRequest;
 import dev.cohash.estimation.AnswerMode;
-import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.sql.context.SearchPath;
@@ -257,16 +257,16 @@ public final class SessionSettings {
   }
 
   /** Fails with 22023 if it is set without a batch id. */
-  public @Nullable BatchExclusion getBatchExclusion() {
-    String text = getValue(Setting.BATCH_EXCLUSION);
+  public @Nullable FileRequest getBatchFiles() {
+    String text = getValue(Setting.BATCH_FILES);
     if (text.isEmpty()) {
       return null;
     }
     if (getBatchId() == null) {
       throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "cohash.batch_exclusion needs a cohash.batch_id");
+          SqlState.INVALID_PARAMETER_VALUE, "cohash.batch_files needs a cohash.batch_id");
     }
-    return SettingValues.parseBatchExclusion(text);
+    return FileRequest.parseRequest(text);
   }
 
   public ZoneId getTimeZone() {

@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.settings;
 
+import com.google.common.base.Ascii;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TimeZones;
@@ -23,7 +24,7 @@ public enum Setting {
   MAX_MISSING_GROUPS("cohash.max_missing_groups", "20", SettingValues.requireInteger(0, 100_000)),
   LOAD_VERSION("cohash.load_version", SettingValues.LATEST, SettingValues::normalizeLoadVersion),
   BATCH_ID("cohash.batch_id", "", SettingValues::normalizeBatchId),
-  BATCH_EXCLUSION("cohash.batch_exclusion", "", SettingValues::normalizeBatchExclusion),
+  BATCH_FILES("cohash.batch_files", "", SettingValues::normalizeBatchFiles),
   CHECK_ONLY("cohash.check_only", "off", SettingValues::normalizeBoolean),
   TIME_ZONE("TimeZone", "UTC", TimeZones::normalizeSessionZone),
   DATE_STYLE("DateStyle", "ISO, YMD", SettingValues::normalizeDateStyle),
@@ -65,6 +66,8 @@ public enum Setting {
   ACCESS_METHOD("default_table_access_method", "columnar"),
   COLLATION("lc_collate", "C");
 
+  private static final int MAX_QUOTED_CHARS = 1024;
+
   private final String displayName;
   private final String defaultValue;
   private final UnaryOperator<String> normalizer;
@@ -98,7 +101,7 @@ public enum Setting {
 
   /** Returns whether the setting describes one batch, and so must end with its transaction. */
   boolean isBatchScoped() {
-    return this == BATCH_ID || this == BATCH_EXCLUSION;
+    return this == BATCH_ID || this == BATCH_FILES;
   }
 
   public String getDisplayName() {
@@ -120,7 +123,8 @@ public enum Setting {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "invalid value \"%s\" for parameter \"%s\": %s"
-              .formatted(value, displayName, e.getMessage()),
+              .formatted(
+                  Ascii.truncate(value, MAX_QUOTED_CHARS, "..."), displayName, e.getMessage()),
           null,
           e);
     }

@@ -7,7 +7,7 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
-import dev.cohash.metadata.commit.BatchExclusion;
+import dev.cohash.coordinator.history.FileRequest;
 import dev.cohash.sql.context.SearchPath;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -25,7 +25,6 @@ public final class SettingValues {
 
   static final Duration MAX_DEADLINE = Duration.ofHours(1);
   private static final int MAX_BATCH_ID_LENGTH = 256;
-  private static final int MAX_BATCH_EXCLUSION_LENGTH = 1 << 20;
   private static final Pattern DURATION =
       Pattern.compile("\\s*(?<amount>\\d{1,9}(?:\\.\\d{1,9})?)\\s*(?<unit>[a-z]*)\\s*");
   private static final Map<String, Long> UNIT_MILLIS =
@@ -97,28 +96,9 @@ public final class SettingValues {
     return text;
   }
 
-  static String normalizeBatchExclusion(String text) {
-    BatchExclusion _ = parseBatchExclusion(text);
+  static String normalizeBatchFiles(String text) {
+    FileRequest _ = FileRequest.parseRequest(text);
     return text;
-  }
-
-  static BatchExclusion parseBatchExclusion(String text) {
-    checkArgument(
-        text.length() <= MAX_BATCH_EXCLUSION_LENGTH,
-        "expected at most %s characters",
-        MAX_BATCH_EXCLUSION_LENGTH);
-    List<String> words = Splitter.on(' ').omitEmptyStrings().splitToList(text);
-    Long afterVersion = words.size() < 2 ? null : Longs.tryParse(words.getFirst());
-    if (afterVersion == null || afterVersion < 0) {
-      throw new IllegalArgumentException(
-          "expected a load version, a part of a batch id, and any exempt suffixes, separated by spaces");
-    }
-    boolean hasOtherIdPart = words.size() > 2 && words.getLast().startsWith("+");
-    return new BatchExclusion(
-        afterVersion,
-        words.get(1),
-        words.subList(2, words.size() - (hasOtherIdPart ? 1 : 0)),
-        hasOtherIdPart ? words.getLast().substring(1) : null);
   }
 
   /** YMD, the default, refuses a date such as 01/02/2024 instead of guessing its order. */

@@ -11,6 +11,8 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.coordinator.history.FileRequest;
+import dev.cohash.coordinator.history.HistoryCheck;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.query.ScannedTables;
 import dev.cohash.coordinator.settings.SessionSettings;
@@ -525,12 +527,23 @@ public final class Transaction {
         // The commit takes the id and a load version.
         addRequirements(writerRole, List.of(new Requirement.AnyWrite()));
       }
-      commitWrites();
+      commitWrites(createHistoryCheck(writerRole));
     }
     releaseResources(true);
   }
 
-  private void commitWrites() {
+  private @Nullable HistoryCheck createHistoryCheck(Role role) {
+    FileRequest request = settings.getBatchFiles();
+    if (request == null) {
+      return null;
+    }
+    Catalog catalog = applySchemaChanges(metadata.getLastKnownState()).catalog();
+    HistoryCheck check = new HistoryCheck(metadata, role, request, catalog);
+    addRequirements(role, check.listRequirements());
+    return check;
+  }
+
+  private void commitWrites(@Nullable HistoryCheck history) {
     String batchId = settings.getBatchId();
     writeListener.beginCommit(batchId);
     boolean hasBatch = batchId != null || (batch != null && !batch.isEmpty());
@@ -545,7 +558,8 @@ public final class Transaction {
             getStartTime(),
             attempt.checkResend(),
             changes,
-            settings.getBatchExclusion(),
+            history == null ? null : history.getCommit(),
+            history == null ? _ -> {} : history::checkLoads,
             attempt.listChangedStatements());
     if (settings.isCheckOnly() && !request.isResend()) {
       getBatch().checkKeys(request);
@@ -559,7 +573,7 @@ public final class Transaction {
       loader.confirmReadTables(readTableIds, lastReadVersion, isCancelled);
     }
     if (hasBatch || Cbor.encodeValue(changes).length > MAX_SCHEMA_ENTRY_BYTES) {
-      commitBatch(request);
+      commitBatch(request, history);
     } else if (!changes.catalogChanges().isEmpty()) {
       metadata.commitSchemaChanges(changes);
       schemaChanges.recordCommit(changes);
@@ -567,9 +581,12 @@ public final class Transaction {
     writeListener.recordCommit();
   }
 
-  private void commitBatch(CommitRequest request) {
+  private void commitBatch(CommitRequest request, @Nullable HistoryCheck history) {
     LoadResult result = monitoring.getBatchLog().commitBatch(loginRole, getBatch(), request);
     if (result.repeated()) {
+      if (history != null) {
+        history.checkResend(result.loadVersion(), metadata.getLastKnownState());
+      }
       noticeListener.accept(
           Notice.createNotice(
               "batch \"%s\" was already committed at load version %d; nothing changed"

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the UTF-8 input of COPY FROM, and CSV files. */
 public final class CopyParser {
@@ -102,7 +103,8 @@ public final class CopyParser {
   /**
    * Splits a CSV file, which has a field for each column of {@code layout} and no end marker.
    *
-   * @param escape precedes a quote, or itself, inside quotes; the quote if the file has no other
+   * @param escape precedes a quote, or itself, inside quotes; the quote if the file has no other,
+   *     and null if its quotes are text
    * @param errorListener receives the error of each record with another field count, in line order
    *     with the pages; parsing continues if it returns
    */
@@ -111,7 +113,7 @@ public final class CopyParser {
       FileHeader header,
       Table layout,
       String nullString,
-      char escape,
+      @Nullable Character escape,
       Consumer<FieldPage> pageConsumer,
       Consumer<SqlException> errorListener)
       throws IOException {
@@ -125,10 +127,15 @@ public final class CopyParser {
             header.delimiter(),
             nullString,
             '"',
-            escape,
+            escape == null ? '"' : escape,
             Set.of(),
             Set.of());
-    new CsvSplitter(options, CsvSplitter.Dialect.SPREADSHEET, header, records, 1)
+    new CsvSplitter(
+            options,
+            escape == null ? CsvSplitter.Dialect.UNQUOTED : CsvSplitter.Dialect.SPREADSHEET,
+            header,
+            records,
+            1)
         .splitRecords(reader);
     records.flushPage();
   }

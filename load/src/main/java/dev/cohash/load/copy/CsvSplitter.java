@@ -19,8 +19,15 @@ final class CsvSplitter {
     /** It starts a quoted section, which must end on the same line so that no rows are merged. */
     POSTGRESQL,
     /** It is text, and only spaces may follow a quoted section. */
-    SPREADSHEET
+    SPREADSHEET,
+    /** Every quote is text, also at the start of a field. */
+    UNQUOTED
   }
+
+  /**
+   * The search for the header reads only the start of a file, and so misses a later closing quote.
+   */
+  private static final int MAX_HEADER_NAME_CHARS = 4096;
 
   private final CopyOptions options;
   private final Dialect dialect;
@@ -68,8 +75,8 @@ final class CsvSplitter {
   void splitRecords(Reader reader) throws IOException {
     char[] buffer = new char[1 << 14];
     char delimiter = header.delimiter();
-    char quote = options.quote();
-    char escape = options.escape();
+    char quote = dialect == Dialect.UNQUOTED ? delimiter : options.quote();
+    char escape = dialect == Dialect.UNQUOTED ? delimiter : options.escape();
     for (int length; (length = reader.read(buffer)) >= 0; ) {
       int textStart = 0;
       for (int index = 0; index < length; index++) {
@@ -129,6 +136,12 @@ final class CsvSplitter {
     }
     if (isInQuotes && isQuoteAfterText) {
       throw createFormatError("a quote inside a value is not closed on its line");
+    }
+    if (dialect == Dialect.SPREADSHEET
+        && recordLineNumber == header.lineCount()
+        && isInQuotes
+        && fieldLength > MAX_HEADER_NAME_CHARS) {
+      throw createFormatError("a quote in the header is not closed before the first row");
     }
     boolean startsLine = character == '\r' || !isAfterCarriageReturn;
     lineNumber += startsLine ? 1 : 0;
@@ -250,7 +263,7 @@ final class CsvSplitter {
 
   /** COPY splits one block at a time, so its line breaks are checked by {@link BlockCutter}. */
   private void checkLineBreak() {
-    if (dialect == Dialect.SPREADSHEET) {
+    if (dialect != Dialect.POSTGRESQL) {
       lineBreaks.checkLastBreak();
     }
   }
@@ -286,7 +299,7 @@ final class CsvSplitter {
         "malformed CSV in the record at line %d: %s".formatted(recordLineNumber, problem),
         "Put quotes around a value that contains a quote, and write the inner one twice."
             + (dialect == Dialect.SPREADSHEET && options.escape() == options.quote()
-                ? " If the file has \\\" for it, pass --backslash-escapes."
+                ? " If the file has \\\" for it, pass --backslash-escapes. If its quotes are all text, pass --quoting none."
                 : ""));
   }
 }

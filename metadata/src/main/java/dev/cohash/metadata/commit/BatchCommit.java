@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     them
  * @param transaction null for a discard, and in log entries of formats 1 and 2
  * @param transientTableIds the tables from which the batch may remove rows that it has added
+ * @param files null if the batch records none in the load history
  */
 public record BatchCommit(
     long stagingId,
@@ -30,7 +31,8 @@ public record BatchCommit(
     long stagedRevision,
     Map<Integer, Batch> splitRows,
     @Nullable TransactionChanges transaction,
-    List<Integer> transientTableIds) {
+    List<Integer> transientTableIds,
+    @Nullable FileCommit files) {
   public BatchCommit(
       long stagingId,
       @Nullable BatchIdentity identity,
@@ -49,7 +51,8 @@ public record BatchCommit(
         stagedRevision,
         splitRows,
         transaction,
-        List.of());
+        List.of(),
+        null);
   }
 
   public BatchCommit(
@@ -83,6 +86,7 @@ public record BatchCommit(
         stagedRevision,
         splitRows,
         transaction,
-        transientTableIds);
+        transientTableIds,
+        files);
   }
 }

@@ -4,8 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The batches that prevent a commit: those after {@code afterVersion} whose id contains {@code
- * idPart}, unless one of {@code exemptSuffixes} follows it there.
+ * The batches that prevent a commit in a log entry before format 6: those after {@code
+ * afterVersion} whose id contains {@code idPart}, unless one of {@code exemptSuffixes} follows it
+ * there.
  *
  * @param otherIdPart also excludes an id, whatever follows it; null in entries before format 5
  */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param batchId chosen by the client
  * @param contentDigest the loader's digest of the rows, which does not depend on their order
- * @param exclusion the loader has checked it up to the commit's checked version
+ * @param exclusion only in log entries before format 6
  * @param statements those that differ from the latest stored records; null in format 1 or 2
  */
 public record BatchIdentity(

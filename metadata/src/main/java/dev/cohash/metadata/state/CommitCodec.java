@@ -9,6 +9,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.BatchIdentity;
+import dev.cohash.metadata.commit.FileCommit;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
@@ -40,7 +41,8 @@ public final class CommitCodec {
       @Nullable Long stagedRevision,
       @Nullable Map<Integer, Batch> splitRows,
       @Nullable TransactionChanges transaction,
-      @Nullable List<Integer> transientTableIds) {}
+      @Nullable List<Integer> transientTableIds,
+      @Nullable FileCommit files) {}
 
   private CommitCodec() {}
 
@@ -61,7 +63,8 @@ public final class CommitCodec {
                 commit.stagedRevision(),
                 commit.splitRows(),
                 commit.transaction(),
-                commit.transientTableIds()));
+                commit.transientTableIds(),
+                commit.files()));
     if (bytes.length > MAX_PAYLOAD_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -131,7 +134,8 @@ public final class CommitCodec {
         Objects.requireNonNullElse(payload.stagedRevision(), Long.MAX_VALUE),
         Objects.requireNonNullElse(payload.splitRows(), Map.of()),
         payload.transaction(),
-        Objects.requireNonNullElse(payload.transientTableIds(), List.of()));
+        Objects.requireNonNullElse(payload.transientTableIds(), List.of()),
+        payload.files());
   }
 
   static long computeHash(byte[] bytes) {

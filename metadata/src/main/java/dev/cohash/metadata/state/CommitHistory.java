@@ -47,6 +47,7 @@ final class CommitHistory {
    *
    * @param writtenKeys by table id; null in a snapshot that predates this component
    * @param statements likewise null
+   * @param loadHistory likewise null
    */
   record Contents(
       Map<String, CommittedBatch> batches,
@@ -55,12 +56,14 @@ final class CommitHistory {
       Map<Long, List<String>> catalogNotices,
       List<UploadChunk> chunks,
       @Nullable Map<Integer, KeyRanges> writtenKeys,
-      @Nullable List<StatementHistory.Entry> statements) {
+      @Nullable List<StatementHistory.Entry> statements,
+      LoadHistory.@Nullable Contents loadHistory) {
     static final Contents EMPTY =
-        new Contents(Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of(), List.of());
+        new Contents(Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of(), List.of(), null);
   }
 
   private final SequencedMap<String, CommittedBatch> batches;
+  private final Map<String, Long> directoryVersions = new LinkedHashMap<>();
   private final NavigableMap<Long, CommitResult> outcomes;
   private final NavigableMap<Long, List<TableWrite>> footprints;
   private final SequencedMap<Long, List<String>> catalogNotices;
@@ -68,6 +71,7 @@ final class CommitHistory {
 
   private final Map<Integer, KeyRanges> writtenKeys;
   private final StatementHistory statements;
+  private final LoadHistory loadHistory;
   private final Set<EvictedWrites> retainedWrites = new LinkedHashSet<>();
   private long batchByteCount;
 
@@ -77,12 +81,14 @@ final class CommitHistory {
       catalog.tables().forEach(table -> writtenKeys.put(table.id(), KeyRanges.ALL));
     }
     batches = new LinkedHashMap<>(contents.batches());
+    batches.forEach(this::indexBatchId);
     batchByteCount = batches.keySet().stream().mapToLong(StateLimits::estimateBatchBytes).sum();
     outcomes = new TreeMap<>(contents.outcomes());
     footprints = new TreeMap<>(contents.footprints());
     catalogNotices = new LinkedHashMap<>(contents.catalogNotices());
     chunks = new ArrayList<>(contents.chunks());
     statements = new StatementHistory(Objects.requireNonNullElse(contents.statements(), List.of()));
+    loadHistory = new LoadHistory(contents.loadHistory());
   }
 
   /** Returns a view that is valid until the next change. */
@@ -94,7 +100,12 @@ final class CommitHistory {
         catalogNotices,
         chunks,
         writtenKeys,
-        statements.listEntries());
+        statements.listEntries(),
+        loadHistory.getContents());
+  }
+
+  LoadHistory getLoadHistory() {
+    return loadHistory;
   }
 
   /** Makes the ranges show no single key. Wider ones cause only more lookups and conflicts. */
@@ -142,39 +153,44 @@ final class CommitHistory {
     return Optional.ofNullable(batches.get(batchId));
   }
 
-  /** Returns the id of the newest batch after {@code afterVersion} that {@code exclusion} names. */
-  Optional<String> findExcludedId(BatchExclusion exclusion, long afterVersion) {
+  /** Returns whether {@code exclusion} names a batch after {@code afterVersion}. */
+  private boolean hasExcludedId(BatchExclusion exclusion, long afterVersion) {
     long lastIgnoredVersion = Math.max(afterVersion, exclusion.afterVersion());
     return batches.reversed().entrySet().stream()
         .takeWhile(entry -> entry.getValue().loadVersion() > lastIgnoredVersion)
         .map(Map.Entry::getKey)
-        .filter(exclusion::matchesId)
-        .findFirst();
+        .anyMatch(exclusion::matchesId);
   }
 
   StatementRecord getStatement(long statementHash, long loadVersion) {
     return statements.getStatement(statementHash, loadVersion);
   }
 
-  /**
-   * Also returns up to {@code maxCount} older ids with an at sign. The file loader gives such ids
-   * to directories and resumes from this list, so other batches must not displace them.
-   */
+  /** Returns the newest {@code maxCount} batches, the newest first. */
   Map<String, CommittedBatch> listRecentBatches(int maxCount) {
-    ImmutableMap.Builder<String, CommittedBatch> result = ImmutableMap.builder();
-    long listedCount = 0;
-    for (Map.Entry<String, CommittedBatch> entry : batches.reversed().entrySet()) {
-      if (listedCount < maxCount || (listedCount < 2L * maxCount && entry.getKey().contains("@"))) {
-        result.put(entry.getKey(), entry.getValue());
-        listedCount++;
-      }
-    }
-    return result.buildOrThrow();
+    return batches.reversed().entrySet().stream()
+        .limit(maxCount)
+        .collect(ImmutableMap.toImmutableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  /** Fails with 54000 unless there is room to record the new id {@code batchId}. */
-  void checkBatchId(String batchId, StateLimits limits) {
-    limits.checkBatchIds(batchByteCount, estimateBytesAfter(batchId));
+  /** Returns the load version of each id with an at sign, which all ids of directories had. */
+  Map<String, Long> listDirectoryIds() {
+    return ImmutableMap.copyOf(directoryVersions);
+  }
+
+  /** Fails with 54000 unless there is room to record the id and the files of {@code commit}. */
+  void checkGrowth(BatchCommit commit, Catalog catalog, StateLimits limits) {
+    BatchIdentity identity = commit.identity();
+    long idByteCount = identity == null ? batchByteCount : estimateBytesAfter(identity.batchId());
+    limits.checkBatchIds(
+        batchByteCount + loadHistory.getByteCount(),
+        idByteCount + loadHistory.getByteCount() + loadHistory.estimateGrowth(commit, catalog));
+  }
+
+  private void indexBatchId(String batchId, CommittedBatch batch) {
+    if (batchId.contains("@")) {
+      directoryVersions.put(batchId, batch.loadVersion());
+    }
   }
 
   private long estimateBytesAfter(String batchId) {
@@ -203,12 +219,19 @@ final class CommitHistory {
     BatchIdentity identity = commit.identity();
     if (identity != null) {
       batchByteCount = estimateBytesAfter(identity.batchId());
-      batches.put(identity.batchId(), new CommittedBatch(loadVersion, identity.contentDigest()));
-      evictOldest(batches, MAX_BATCH_ID_COUNT);
+      CommittedBatch batch = new CommittedBatch(loadVersion, identity.contentDigest());
+      batches.put(identity.batchId(), batch);
+      indexBatchId(identity.batchId(), batch);
+      while (batches.size() > MAX_BATCH_ID_COUNT) {
+        Map.Entry<String, CommittedBatch> oldest = batches.pollFirstEntry();
+        directoryVersions.remove(oldest.getKey());
+        loadHistory.expireBatch(oldest.getValue().loadVersion());
+      }
       for (StatementRecord statement : identity.statements()) {
         statements.addEntry(new StatementHistory.Entry(loadVersion, statement));
       }
     }
+    loadHistory.recordCommit(commit, loadVersion, catalog);
     commit
         .tableWrites()
         .forEach(
@@ -237,7 +260,8 @@ final class CommitHistory {
    */
   boolean hasConflict(BatchCommit commit, Catalog catalog, MetadataState state) {
     BatchExclusion exclusion = commit.identity() == null ? null : commit.identity().exclusion();
-    if (exclusion != null && findExcludedId(exclusion, commit.checkedVersion()).isPresent()) {
+    if ((exclusion != null && hasExcludedId(exclusion, commit.checkedVersion()))
+        || loadHistory.hasConflict(commit)) {
       return true;
     }
     return commit.tableWrites().stream()

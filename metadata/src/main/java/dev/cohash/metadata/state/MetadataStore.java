@@ -15,12 +15,12 @@ import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.commit.BatchCommit;
-import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.StatementRecord;
+import dev.cohash.metadata.commit.TableHistory;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.state.Command.UploadChunk;
@@ -104,9 +104,19 @@ public final class MetadataStore {
     return history.findBatch(batchId);
   }
 
-  /** Returns the id of a committed batch that {@code exclusion} names. */
-  public synchronized Optional<String> findExcludedId(BatchExclusion exclusion) {
-    return history.findExcludedId(exclusion, 0);
+  /** Returns the files that a table has loaded after {@code afterVersion}, even if withheld. */
+  public synchronized TableHistory getTableHistory(int lineageId, long afterVersion) {
+    return history.getLoadHistory().copyTable(lineageId, afterVersion);
+  }
+
+  /** Returns the load version before which a batch may have loaded files without a record. */
+  public synchronized long getFirstHistoryVersion() {
+    return history.getLoadHistory().getFirstVersion();
+  }
+
+  /** Returns the load versions of a superset of the ids that directories had before format 6. */
+  public synchronized Map<String, Long> listDirectoryIds() {
+    return history.listDirectoryIds();
   }
 
   /** Returns the record of a statement as of the batch with {@code loadVersion}. */
@@ -202,6 +212,11 @@ public final class MetadataStore {
       StateEditor editor = new StateEditor(state, formatVersion);
       result = executeCommand(command, editor, limits);
       nextState = editor.buildState();
+      if (nextState.catalogVersion() != state.catalogVersion()) {
+        history
+            .getLoadHistory()
+            .recordCatalogChange(state.catalog(), nextState.catalog(), nextState.getLoadVersion());
+      }
     } catch (RuntimeException exception) {
       result = new CommandResult.Rejected(RemoteError.fromThrowable(exception));
     }
@@ -312,6 +327,7 @@ public final class MetadataStore {
       case Command.PurgeKeys() -> {
         editor.purgeSplitRows();
         history.roundKeyRanges();
+        history.getLoadHistory().purgeRowSamples();
       }
       case Command.RecordKeyRepair repair -> editor.recordKeyRepair(repair);
       case Command.AcceptLosses accept -> editor.acceptLosses(accept);
@@ -423,10 +439,7 @@ public final class MetadataStore {
                   : editor.appendTransaction(commit, changes));
       editor.withholdVersion(isWithheld);
       limits.checkGrowth(state, editor.buildState(), editor.getFormatVersion());
-      BatchIdentity identity = commit.identity();
-      if (identity != null) {
-        history.checkBatchId(identity.batchId(), limits);
-      }
+      history.checkGrowth(commit, catalog, limits);
       statisticsTrackers.forEach(tracker -> tracker.addCommit(commit));
     }
     closeBatch(commit.stagingId(), editor);
@@ -449,7 +462,8 @@ public final class MetadataStore {
                 history.getContents().catalogNotices(),
                 List.of(),
                 backup.history().writtenKeys(),
-                backup.history().statements()),
+                backup.history().statements(),
+                backup.history().loadHistory()),
             backup.state().catalog());
     return result;
   }

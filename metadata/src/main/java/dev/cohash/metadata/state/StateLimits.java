@@ -18,6 +18,8 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.metadata.commit.FileJob;
+import dev.cohash.metadata.commit.FileSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -60,6 +62,15 @@ public record StateLimits(long heapByteCount) {
     return OBJECT_BYTES + STRING_BYTES + estimateBytes(batchId);
   }
 
+  /** Returns about the heap of an entry of the load history. */
+  static long estimateLoadBytes(FileJob job, FileSet fileSet) {
+    return 2L * OBJECT_BYTES
+        + estimateBytes(job.label())
+        + estimateBytes(fileSet.location())
+        + (long) STRING_BYTES * fileSet.partitionHashes().size()
+        + fileSet.files().getByteCount();
+  }
+
   /** {@code byteCount} is the sum of {@link #estimateBytes} over the partitions of a batch. */
   public void checkBatchStatistics(long byteCount) {
     checkBytes(
@@ -80,10 +91,10 @@ public record StateLimits(long heapByteCount) {
   void checkBatchIds(long previousByteCount, long byteCount) {
     if (byteCount > previousByteCount) {
       checkBytes(
-          "the ids of the committed batches",
+          "the ids of the committed batches and the load history",
           byteCount,
           BATCH_IDS_HEAP_DIVISOR,
-          "Give the coordinators a larger heap.");
+          "Give the coordinators a larger heap, or drop unused tables that have loaded files.");
     }
   }
 

@@ -63,7 +63,8 @@ class StoredMetadataTest {
   void listsTheIdsOfDirectoriesBehindNewerBatches() {
     List.of("a@1", "b@2", "c@3", "d", "e", "f").forEach(this::commitBatch);
 
-    assertThat(store.listRecentBatches(2).keySet()).containsExactly("f", "e", "c@3", "b@2");
+    assertThat(store.listRecentBatches(2).keySet()).containsExactly("f", "e");
+    assertThat(store.listDirectoryIds().keySet()).containsExactly("a@1", "b@2", "c@3");
   }
 
   /** The batch ids of a year, which is as many as a cluster keeps. */

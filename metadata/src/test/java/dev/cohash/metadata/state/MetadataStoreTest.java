@@ -407,11 +407,9 @@ class MetadataStoreTest {
 
     assertThat(commitBatch(createExcludingCommit("day_b", exclusion, 3)))
         .isEqualTo(new Committed(3));
-    assertThat(store.findExcludedId(exclusion)).isEmpty();
     commitBatch(createCommit(new BatchIdentity("day_c", "rows"), 3, createInsert(4)));
     assertThat(commitBatch(createExcludingCommit("day_d", exclusion, 5)))
         .isEqualTo(new Conflict(4));
-    assertThat(store.findExcludedId(exclusion)).contains("day_c");
   }
 
   private BatchCommit createExcludingCommit(String batchId, BatchExclusion exclusion, long key) {
@@ -476,7 +474,7 @@ class MetadataStoreTest {
     CommitHistory history =
         new CommitHistory(
             new CommitHistory.Contents(
-                Map.of(), Map.of(), Map.of(), Map.of(), List.of(), null, null),
+                Map.of(), Map.of(), Map.of(), Map.of(), List.of(), null, null, null),
             store.getState().catalog());
 
     assertThat(history.getWrittenKeys(TABLE_ID)).isEqualTo(KeyRanges.ALL);

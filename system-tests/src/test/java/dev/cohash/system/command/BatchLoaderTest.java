@@ -53,7 +53,10 @@ class BatchLoaderTest {
     cluster.close();
   }
 
-  /** Orders have no primary key, so only the batch id can keep them from loading twice. */
+  /**
+   * Orders have no primary key, so only the batch id and the load history keep them from loading
+   * twice.
+   */
   @BeforeEach
   void createTables() throws SQLException {
     execute(
@@ -80,7 +83,7 @@ class BatchLoaderTest {
     assertThat(failure.exitCode()).isEqualTo(1);
     assertThat(failure.errorOutput()).contains("batch-7/orders.csv", "value (seven)");
     assertThat(resumption.exitCode()).as(resumption.errorOutput()).isZero();
-    assertThat(resumption.output()).containsPattern("batch-6@(\\w+/@)?[\\w-]+: skipped");
+    assertThat(resumption.output()).contains("batch-6: skipped");
     assertThat(countOrders()).isEqualTo(12 * ORDERS_PER_BATCH);
   }
 

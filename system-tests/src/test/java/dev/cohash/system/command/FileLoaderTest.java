@@ -464,7 +464,12 @@ class FileLoaderTest {
     writeText("set/run=7/day=2024-02-01/Name=a%2Fb+%C3%A9 5%/part-0.csv", "id\n1\n");
     writeText("set/day=__HIVE_DEFAULT_PARTITION__/name=path/part-0.csv", "id,name\n2,file\n");
 
-    assertLoaded(runLoad("prices=" + directory.resolve("set")));
+    String argument = "prices=" + directory.resolve("set");
+    CommandResult result = runLoad(argument);
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errorOutput())
+        .contains("--ignore-column 'run'", "file in column \"name\", and its directory path");
+    assertLoaded(runLoad(argument, "--ignore-column=run"));
     assertLoaded(runLoad(writeText("id=3/prices.csv", "price\n1.5\n")));
     assertThat(listRows())
         .containsExactly(
@@ -551,7 +556,7 @@ class FileLoaderTest {
     assertThat(listRows()).containsExactly("[1, a]", "[2, a]");
 
     writeText("name=a/x.csv", "id\n3\n");
-    execute(connection, "TRUNCATE prices");
+    execute(connection, "DELETE FROM prices");
     assertThat(runLoad(argument).errorOutput()).contains("had 2 of its 3 files");
     assertLoaded(runLoad(argument, "--duplicates=load"));
     assertThat(listRows()).containsExactly("[1, a]", "[2, a]", "[3, a]");
@@ -560,7 +565,7 @@ class FileLoaderTest {
   @Test
   void distinguishesIdenticalFilesByTheirPartitionValues() throws Exception {
     execute(connection, "DROP TABLE prices; CREATE TABLE prices (name text, id int, month int)");
-    for (String partition : List.of("a/id=1", "a/id=2", "a/id=3", "run=2/id=0", "run=2/id=2")) {
+    for (String partition : List.of("a/id=1", "a/id=2", "a/id=3", "b/id=0", "b/id=2")) {
       writeText(partition + "/month=1/prices.csv", "name\nx\n");
     }
 
@@ -568,10 +573,40 @@ class FileLoaderTest {
     assertLoaded(runLoad(directory.resolve("a/id=2")));
     assertLoaded(runLoad(directory.resolve("a/id=3"), "--duplicates=skip"));
     assertLoaded(runLoad(directory.resolve("a")));
-    assertThat(runLoad(directory.resolve("run=2/id=2")).errorOutput()).contains("another path");
-    assertLoaded(runLoad(directory.resolve("run=2"), "--duplicates=skip"));
+    assertThat(runLoad(directory.resolve("b/id=2")).errorOutput()).contains("another path");
+    assertLoaded(runLoad(directory.resolve("b"), "--duplicates=skip"));
     assertThat(queryColumn(connection, "SELECT id FROM prices ORDER BY id"))
         .containsExactly("0", "1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", "|", ";", ","})
+  void needsAnOptionForQuotesThatMayMergeRows(String delimiter) throws Exception {
+    String text = "id,name,price\n1,\"Untitled,1\n2,Cable,2\n3,27\",3\n".replace(",", delimiter);
+
+    assertThat(loadText(text, "").errorOutput()).contains("line 2", "--quoting none");
+    assertLoaded(loadText(text, "--quoting=none"));
+    assertThat(queryColumn(connection, "SELECT name FROM prices ORDER BY id"))
+        .containsExactly("\"Untitled", "Cable", "27\"");
+    execute(connection, "TRUNCATE prices");
+    assertLoaded(loadText(text, "--quoting=standard"));
+    assertThat(listRows()).hasSize(1);
+  }
+
+  @Test
+  void loadsLinesOfAValueThatCannotBeRows() throws Exception {
+    assertLoaded(loadText("id,name\n1,\"Flat 2\n12 Main St, Springfield\"\n", ""));
+
+    assertThat(listRows()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 50_000})
+  void refusesAQuoteOfTheHeaderThatEnclosesRows(int rowCount) throws Exception {
+    String text = "id\t\"name\n" + "1\ta\n".repeat(rowCount) + "2\t27\"\n3\tc\n";
+
+    assertThat(loadText(text, "").errorOutput()).contains("quote");
+    assertThat(listRows()).isEmpty();
   }
 
   @Test

@@ -620,26 +620,6 @@ class ResendTest {
     return commitBatch(connection);
   }
 
-  @Test
-  void excludedBatchFailsTheCommit() throws SQLException {
-    try (Connection other = cluster.openConnection()) {
-      execute(
-          other,
-          """
-          BEGIN; SET LOCAL cohash.batch_id = 'copy'; INSERT INTO stage VALUES (3, 30);
-          SET LOCAL cohash.batch_exclusion = '0 batch-%d'"""
-              .formatted(batchCount));
-      assertThat(sendBatch("INSERT INTO stage VALUES (4, 40)")).isFalse();
-
-      assertSqlState("23P01", () -> commitBatch(other));
-      assertSqlState("25P01", () -> execute(other, "SET cohash.batch_exclusion = '0 a'"));
-      assertSqlState(
-          "22023", () -> execute(other, "BEGIN; SET LOCAL cohash.batch_exclusion = 'a'"));
-    }
-    assertThat(queryColumn(connection, "SELECT id FROM stage ORDER BY 1"))
-        .containsExactly("2", "4");
-  }
-
   private boolean sendUntypedParameters(String value) throws SQLException {
     beginBatch(connection);
     executeUntyped("INSERT INTO stage VALUES (?, 1)", value);
