@@ -13,11 +13,12 @@ import dev.cohash.engine.aggregate.GroupingSetAggregation;
 import dev.cohash.engine.aggregate.HashAggregation;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
+import dev.cohash.engine.join.DimensionLookup;
 import dev.cohash.engine.join.HashJoinOperator;
 import dev.cohash.engine.join.IndexLookup;
 import dev.cohash.engine.join.JoinTable;
 import dev.cohash.engine.join.LookupJoinOperator;
-import dev.cohash.engine.join.PrimaryKeyLookup;
+import dev.cohash.engine.join.SeekablePipeline;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.ExpandOperator;
 import dev.cohash.engine.operator.FilterOperator;
@@ -40,6 +41,7 @@ import dev.cohash.engine.scan.ScanFilter;
 import dev.cohash.engine.scan.SequentialScan;
 import dev.cohash.engine.sort.Sort;
 import dev.cohash.engine.window.Window;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -241,8 +243,11 @@ final class OperatorCompiler {
             .or(
                 () ->
                     shared
-                        .findLookupTarget(join)
-                        .map(target -> compilePrimaryKeyJoin(join, target, input)))
+                        .findDimensionJoin(join)
+                        .map(
+                            dimension ->
+                                new LookupJoinOperator(
+                                    join, input, new DimensionLookup(dimension))))
             .orElseGet(() -> compileHashJoin(join, input));
       }
     };
@@ -254,36 +259,24 @@ final class OperatorCompiler {
   }
 
   private Operator compileIndexJoin(PlanNode.Join join, Operator left) {
-    ScanFilter filter = Pipelines.findScan(join.right()).orElseThrow();
-    IndexScan scan = new IndexScan(filter, cursor::getPartition);
     int ordinalColumnIndex =
         Layouts.getColumnIndex(join.keys().getFirst().left(), join.left().getOutputs());
-
     return new LookupJoinOperator(
         join,
         left,
         new IndexLookup(
             ordinalColumnIndex,
-            scan,
-            compilePipeline(join.right(), filter, scan),
+            compileSeekablePipeline(join.right(), cursor::getPartition),
             join,
             bucket,
             limits));
   }
 
-  private Operator compilePrimaryKeyJoin(
-      PlanNode.Join join, PrimaryKeyLookup.Target target, Operator left) {
-    ScanFilter filter = Pipelines.findScan(join.right()).orElseThrow();
-    IndexScan scan = new IndexScan(filter, shared::getReplicatedPartition);
-    IndexLookup storedRows =
-        new IndexLookup(
-            0,
-            scan,
-            compilePipeline(join.right(), filter, scan),
-            join,
-            new BucketCursor(cursor),
-            limits);
-    return new LookupJoinOperator(join, left, new PrimaryKeyLookup(join, target, storedRows));
+  SeekablePipeline compileSeekablePipeline(
+      PlanNode pipeline, Supplier<PartitionSnapshot> partitions) {
+    ScanFilter filter = Pipelines.findScan(pipeline).orElseThrow();
+    IndexScan scan = new IndexScan(filter, partitions);
+    return new SeekablePipeline(scan, compilePipeline(pipeline, filter, scan));
   }
 
   private Operator compileHashJoin(PlanNode.Join join, Operator left) {

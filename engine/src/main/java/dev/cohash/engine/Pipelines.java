@@ -129,22 +129,28 @@ final class Pipelines {
     for (PlanNode member : listNodes(node)) {
       if (member instanceof PlanNode.Join join
           && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
-          && !shared.readsPartition(join.right())
-          && shared.findLookupTarget(join).isEmpty()) {
+          && !shared.readsPartition(join.right())) {
         for (int keyIndex = 0; keyIndex < join.keys().size(); keyIndex++) {
           JoinKey key = join.keys().get(keyIndex);
           if (!key.nullsEqual()
               && key.left().type().scale() == key.right().type().scale()
               && filter.listBoundedColumns().contains(key.left())) {
-            Kernels.Bounds bounds = shared.getJoinTable(join).getKeyBounds(keyIndex);
-            ranges.add(
-                new ColumnRange(
-                    filter.scan().outputs().indexOf(key.left()), bounds.min(), bounds.max()));
+            int outputIndex = filter.scan().outputs().indexOf(key.left());
+            findKeyBounds(join, keyIndex)
+                .ifPresent(
+                    bounds -> ranges.add(new ColumnRange(outputIndex, bounds.min(), bounds.max())));
           }
         }
       }
     }
     return ranges;
+  }
+
+  private Optional<Kernels.Bounds> findKeyBounds(PlanNode.Join join, int keyIndex) {
+    return shared
+        .findDimensionJoin(join)
+        .map(dimension -> dimension.findKeyBounds(join.keys().get(keyIndex)))
+        .orElseGet(() -> Optional.of(shared.getJoinTable(join).getKeyBounds(keyIndex)));
   }
 
   private static Optional<JoinKey> findOrdinalKey(PlanNode.Join join) {
@@ -161,7 +167,7 @@ final class Pipelines {
     return outputIndex >= 0 && filter.scan().columnIndexes().get(outputIndex) == columnIndex;
   }
 
-  private boolean mayDuplicateRows(PlanNode pipeline) {
+  boolean mayDuplicateRows(PlanNode pipeline) {
     return listNodes(pipeline).stream()
         .anyMatch(node -> node instanceof PlanNode.Join join && !isLookup(join));
   }
@@ -172,7 +178,7 @@ final class Pipelines {
       return true;
     }
     if (!shared.readsPartition(join.right())) {
-      return shared.findLookupTarget(join).isPresent() || shared.getJoinTable(join).isUnique();
+      return shared.findDimensionJoin(join).isPresent() || shared.getJoinTable(join).isUnique();
     }
     List<PlanNode> rightNodes = listNodes(join.right());
     return rightNodes.getLast() instanceof PlanNode.Aggregate aggregate

@@ -5,18 +5,17 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.plan.JoinKey;
-import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.column.BufferMemory;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
+import dev.cohash.engine.join.DimensionJoin;
 import dev.cohash.engine.join.JoinTable;
-import dev.cohash.engine.join.PrimaryKeyLookup;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.ChunkReader;
 import dev.cohash.engine.operator.Layouts;
@@ -24,14 +23,11 @@ import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.operator.UnitSequence;
 import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.storage.partition.PartitionSnapshot;
-import dev.cohash.storage.table.TableSnapshot;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -48,7 +44,7 @@ final class SharedState {
   private final ExecutionLimits limits;
   private final Map<PlanNode, Supplier<JoinTable>> joinTables =
       Collections.synchronizedMap(new IdentityHashMap<>());
-  private final Map<PlanNode, Optional<PrimaryKeyLookup.Target>> lookupTargets =
+  private final Map<PlanNode, Supplier<Optional<DimensionJoin>>> dimensionJoins =
       Collections.synchronizedMap(new IdentityHashMap<>());
   private final Map<PlanNode, Supplier<Batch>> batches =
       Collections.synchronizedMap(new IdentityHashMap<>());
@@ -137,16 +133,14 @@ final class SharedState {
    */
   void shareJoinTable(PlanNode.Join join, PlanNode.Join source) {
     joinTables.put(join, () -> getJoinTable(source));
-    lookupTargets.put(join, Optional.empty());
+    dimensionJoins.put(join, Optional::empty);
   }
 
-  /** Returns a target if {@code join} is on the primary key of a large replicated table. */
-  Optional<PrimaryKeyLookup.Target> findLookupTarget(PlanNode.Join join) {
-    return lookupTargets.computeIfAbsent(
-        join,
-        _ ->
-            Pipelines.findScan(join.right())
-                .flatMap(filter -> createLookupTarget(join, filter.scan())));
+  /** Returns a result if {@code join} is best run as a lookup in a replicated table. */
+  Optional<DimensionJoin> findDimensionJoin(PlanNode.Join join) {
+    return dimensionJoins
+        .computeIfAbsent(join, _ -> Suppliers.memoize(() -> matchDimensionJoin(join)))
+        .get();
   }
 
   /** Returns the rows of a plan that reads no partition. */
@@ -173,34 +167,39 @@ final class SharedState {
     return () -> buffers.runExecution(nextChunk).orElse(null);
   }
 
-  private Optional<PrimaryKeyLookup.Target> createLookupTarget(
-      PlanNode.Join join, PlanNode.Scan scan) {
-    Table table = getTable(scan.tableId());
-    if (!table.isReplicated()
-        || join.type() == JoinType.FULL
-        || join.keys().isEmpty()
-        || join.keys().size() != table.primaryKey().size()
-        || Plans.containsMatch(join.right(), PlanNode.Join.class::isInstance)) {
-      return Optional.empty();
-    }
-    Map<Integer, Variable> leftByColumn = new HashMap<>();
-    for (JoinKey key : join.keys()) {
-      int outputIndex = scan.outputs().indexOf(key.right());
-      if (outputIndex >= 0) {
-        leftByColumn.put(scan.columnIndexes().get(outputIndex), key.left());
-      }
-    }
-    TableSnapshot rows = replicated.getTable(table.id());
-    return rows.getOrdinalCount() >= PrimaryKeyLookup.MIN_TABLE_ROW_COUNT
-            && leftByColumn.keySet().containsAll(table.primaryKey())
-        ? Optional.of(
-            new PrimaryKeyLookup.Target(
-                rows,
-                table.primaryKey(),
-                table.primaryKey().stream().map(leftByColumn::get).toList(),
-                () -> getJoinTable(join),
-                new AtomicLong()))
-        : Optional.empty();
+  private Optional<DimensionJoin> matchDimensionJoin(PlanNode.Join join) {
+    DimensionJoin.RightInput rightInput =
+        new DimensionJoin.RightInput(
+            Suppliers.memoize(() -> buildTable(removeNullKeys(join))),
+            () ->
+                createInvariantCompiler().compileSeekablePipeline(join.right(), () -> replicated));
+    return Pipelines.findScan(join.right())
+        .filter(_ -> !readsPartition(join.right()))
+        .flatMap(
+            source ->
+                DimensionJoin.matchJoin(
+                    join,
+                    source,
+                    getTable(source.scan().tableId()),
+                    replicated.getTable(source.scan().tableId(), source.scan().columnIndexes()),
+                    rightInput,
+                    limits))
+        .filter(_ -> !new Pipelines(this).mayDuplicateRows(join.right()));
+  }
+
+  /**
+   * Several rows may have NULL in a unique column, but a lookup needs a table without duplicates.
+   */
+  private static PlanNode.Join removeNullKeys(PlanNode.Join join) {
+    List<Expression> conjuncts =
+        join.keys().stream()
+            .filter(key -> !key.nullsEqual())
+            .map(key -> Expressions.createNot(Expressions.createIsNull(key.right())))
+            .toList();
+    return (PlanNode.Join)
+        join.replaceInputs(
+            List.of(
+                join.left(), new PlanNode.Filter(join.right(), Expressions.createAnd(conjuncts))));
   }
 
   private JoinTable buildTable(PlanNode.Join join) {
@@ -221,7 +220,11 @@ final class SharedState {
   }
 
   private Operator compileInvariantPlan(PlanNode plan) {
+    return createInvariantCompiler().compilePlan(plan);
+  }
+
+  private OperatorCompiler createInvariantCompiler() {
     UnitSequence noUnits = new UnitSequence(UnitSource.readWholePartitions(List.of()));
-    return new OperatorCompiler(this, () -> noUnits).compilePlan(plan);
+    return new OperatorCompiler(this, () -> noUnits);
   }
 }

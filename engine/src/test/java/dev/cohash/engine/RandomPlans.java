@@ -56,7 +56,7 @@ final class RandomPlans {
     PlanNode input = createPlan(depth - 1);
     return switch (random.nextInt(16)) {
       case 0, 1 -> new PlanNode.Filter(input, createPredicate(input.getOutputs()));
-      case 2 -> createProject(input);
+      case 2 -> createProject(input, List.of());
       case 3, 4, 5, 6 -> createAggregate(input);
       case 7 -> createTopN(input);
       case 8 -> createWindow(input);
@@ -66,13 +66,19 @@ final class RandomPlans {
   }
 
   PlanNode createScan(Table table) {
+    PlanNode scan = createPlainScan(table);
+    return random.nextInt(3) == 0
+        ? new PlanNode.Filter(scan, createPredicate(scan.getOutputs()))
+        : scan;
+  }
+
+  PlanNode.Scan createPlainScan(Table table) {
     List<Variable> outputs =
         table.columns().stream()
             .map(column -> variables.createVariable(column.name(), column.type()))
             .toList();
-    PlanNode scan =
-        new PlanNode.Scan(table.id(), IntStream.range(0, outputs.size()).boxed().toList(), outputs);
-    return random.nextInt(3) == 0 ? new PlanNode.Filter(scan, createPredicate(outputs)) : scan;
+    return new PlanNode.Scan(
+        table.id(), IntStream.range(0, outputs.size()).boxed().toList(), outputs);
   }
 
   PlanNode createJoin(PlanNode left, PlanNode right) {
@@ -187,10 +193,15 @@ final class RandomPlans {
     };
   }
 
-  private PlanNode createProject(PlanNode input) {
+  /** Passes the variables with {@code keptNames} through. */
+  PlanNode createProject(PlanNode input, List<String> keptNames) {
     List<Assignment> assignments = new ArrayList<>();
     for (Variable variable : input.getOutputs()) {
       Expression expression = variable;
+      if (keptNames.contains(variable.name())) {
+        assignments.add(new Assignment(variable, variable));
+        continue;
+      }
       if (variable.type().kind().isInteger() && random.nextInt(3) == 0) {
         Literal modulus = new Literal(variable.type(), 7L);
         expression = createCall(variable.type(), ScalarFunction.MODULO, variable, modulus);

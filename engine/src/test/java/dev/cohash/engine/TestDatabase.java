@@ -7,14 +7,10 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.storage.ReplicaStore;
-import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.partition.PartitionSnapshot;
-import dev.cohash.storage.staging.StagingWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -81,16 +77,16 @@ final class TestDatabase implements AutoCloseable {
   private static final int PRODUCT_COUNT = 300;
 
   private final Random random = new Random(1);
-  private final ReplicaStore store;
+  private final TestStore store;
   private final DeltaEncoder encoder = new DeltaEncoder(new Catalog(16, TABLES, List.of()));
-  private final Map<Integer, Long> contentIds = new HashMap<>();
+
   private final Map<List<Integer>, List<List<@Nullable Object>>> rowsByPartitionAndTable =
       new HashMap<>();
-  private long loadVersion;
+
   private long nextOrderId;
 
   TestDatabase(Path directory) {
-    store = ReplicaStore.open(directory);
+    store = new TestStore(directory);
     List<List<@Nullable Object>> products = new ArrayList<>();
     for (long productId = 0; productId < PRODUCT_COUNT; productId++) {
       products.add(Arrays.asList(productId, createLabel(7), createAmount()));
@@ -133,7 +129,7 @@ final class TestDatabase implements AutoCloseable {
     }
     for (List<@Nullable Object> earlierOrder : getRows(partitionIndex, ORDERS.id())) {
       if (partitionIndex % 2 == 1 && random.nextInt(10) == 0) {
-        lines.add(createLine(earlierOrder.getFirst(), 100 + loadVersion));
+        lines.add(createLine(earlierOrder.getFirst(), 100 + store.getLoadVersion()));
       }
     }
     loadRows(partitionIndex, Map.of(CUSTOMERS, customers, ORDERS, orders, LINES, lines));
@@ -151,14 +147,12 @@ final class TestDatabase implements AutoCloseable {
       getRows(partitionIndex, table.id()).removeIf(row -> keys.contains(row.subList(0, 1)));
     }
     Batch deletedKeys = Batch.fromRows(List.of(DataType.BIGINT), List.copyOf(keys));
-    applyDelta(
+    store.applyDelta(
         partitionIndex, encoder.encodeDelta(Map.of(), Set.of(), Map.of(ORDERS.id(), deletedKeys)));
   }
 
   PartitionSnapshot getSnapshot(int partitionIndex) {
-    return store
-        .findSnapshot(partitionIndex, contentIds.getOrDefault(partitionIndex, 0L))
-        .orElseThrow();
+    return store.getSnapshot(partitionIndex);
   }
 
   List<List<@Nullable Object>> getRows(int partitionIndex, int tableId) {
@@ -212,18 +206,6 @@ final class TestDatabase implements AutoCloseable {
           batches.put(table.id(), Batch.fromRows(table.getColumnTypes(), rows));
           getRows(partitionIndex, table.id()).addAll(rows);
         });
-    applyDelta(partitionIndex, encoder.encodeDelta(batches));
-  }
-
-  private void applyDelta(int partitionIndex, Delta delta) {
-    long stagingId = ++loadVersion;
-    try (StagingWriter writer = store.beginStaging(stagingId)) {
-      writer.appendDelta(partitionIndex, delta.bytes());
-      writer.finishStaging();
-    }
-    long contentId =
-        PartitionEntry.computeContentId(contentIds.getOrDefault(partitionIndex, 0L), stagingId);
-    contentIds.put(partitionIndex, contentId);
-    store.applyBatch(stagingId, loadVersion, Map.of(partitionIndex, contentId));
+    store.applyDelta(partitionIndex, encoder.encodeDelta(batches));
   }
 }

@@ -2,6 +2,9 @@ package dev.cohash.common.vector;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -9,6 +12,10 @@ import java.util.Arrays;
  * result per entry under the dictionary's identity.
  */
 public final class TextDictionary {
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final byte[] bytes;
   private final int[] offsets;
   private final int entryCount;
@@ -50,5 +57,31 @@ public final class TextDictionary {
         other.bytes,
         other.getStart(otherCode),
         other.getEnd(otherCode));
+  }
+
+  /** Returns a fast hash for tables in memory. It is not stable across releases. */
+  public long hashEntry(int code) {
+    return hashBytes(bytes, getStart(code), getEnd(code));
+  }
+
+  static long hashBytes(byte[] bytes, int start, int end) {
+    long hash = ((long) end - start) * HASH_MULTIPLIER;
+    int offset = start;
+    for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
+      hash =
+          Long.rotateLeft((hash ^ (long) LONGS.get(bytes, offset)) * HASH_MULTIPLIER, 29)
+              * HASH_MULTIPLIER;
+    }
+    long tail = 0;
+    if (offset <= bytes.length - Long.BYTES) {
+      // One load avoids a loop whose length is mispredicted.
+      tail = (long) LONGS.get(bytes, offset) & ~(-1L << (Byte.SIZE * (end - offset)));
+    } else {
+      for (int index = end - 1; index >= offset; index--) {
+        tail = (tail << Byte.SIZE) | (bytes[index] & 0xFF);
+      }
+    }
+    hash = (hash ^ tail) * HASH_MULTIPLIER;
+    return (hash ^ (hash >>> 32)) * HASH_MULTIPLIER;
   }
 }

@@ -1,9 +1,6 @@
 package dev.cohash.common.vector;
 
 import dev.cohash.common.memory.ArrayAllocator;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +13,6 @@ public final class TextInterner {
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
   private static final int MIN_SLOT_COUNT = 16;
-  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final ArrayAllocator allocator;
   private byte[] bytes = {};
@@ -58,6 +52,16 @@ public final class TextInterner {
     return dictionary;
   }
 
+  /** Returns the strings by id, in arrays of {@link #countCopiedBytes} bytes. */
+  public TextDictionary copyDictionary() {
+    return new TextDictionary(
+        Arrays.copyOf(bytes, getByteCount()), Arrays.copyOf(offsets, entryCount + 1), entryCount);
+  }
+
+  public long countCopiedBytes() {
+    return getByteCount() + (entryCount + 1L) * Integer.BYTES;
+  }
+
   /** Declares that no id is in use, and drops the entries if there are many or long ones. */
   public void trimEntries() {
     if (entryCount > MAX_RETAINED_ENTRY_COUNT || getByteCount() > MAX_RETAINED_BYTES) {
@@ -79,7 +83,7 @@ public final class TextInterner {
    * Returns the id of {@code sourceBytes[start, end)}. If absent, it is added or -1 is returned.
    */
   public int resolveId(byte[] sourceBytes, int start, int end, boolean insertsAbsent) {
-    int hash = hashBytes(sourceBytes, start, end);
+    int hash = (int) (TextDictionary.hashBytes(sourceBytes, start, end) >>> 32);
     int slot = hash & slotMask;
     for (; slots[slot] != 0; slot = (slot + 1) & slotMask) {
       int id = (int) slots[slot] - 1;
@@ -128,19 +132,5 @@ public final class TextInterner {
         slots[slot] = entry;
       }
     }
-  }
-
-  private static int hashBytes(byte[] bytes, int start, int end) {
-    long hash = (long) end - start;
-    int offset = start;
-    for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
-      hash = Long.rotateLeft((hash ^ (long) LONGS.get(bytes, offset)) * HASH_MULTIPLIER, 29);
-    }
-    long tail = 0;
-    for (; offset < end; offset++) {
-      tail = (tail << 8) | (bytes[offset] & 0xFF);
-    }
-    hash = (hash ^ tail) * HASH_MULTIPLIER;
-    return (int) (((hash ^ (hash >>> 32)) * HASH_MULTIPLIER) >>> 32);
   }
 }

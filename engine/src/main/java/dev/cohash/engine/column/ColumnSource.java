@@ -29,6 +29,11 @@ public interface ColumnSource {
     return null;
   }
 
+  /** Returns where a column is stored, or null unless it is a range of one stream, unchanged. */
+  default @Nullable StoredRows findStoredRows(int columnIndex) {
+    return null;
+  }
+
   /** Returns a view of the first {@code types.size()} columns, valid as long as they are. */
   default Batch toBatch(List<DataType> types, int rowCount) {
     return new Batch(
@@ -52,6 +57,11 @@ public interface ColumnSource {
       @Override
       public @Nullable Codes findCodes(int index) {
         return source.findCodes(columnIndexes[index]);
+      }
+
+      @Override
+      public @Nullable StoredRows findStoredRows(int index) {
+        return source.findStoredRows(columnIndexes[index]);
       }
     };
   }

@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.ArrayAllocator;
 import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.MemoryCache;
 import dev.cohash.common.memory.QueryComputation;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -48,6 +49,10 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
   public <T> T runWithCheckpoints(Supplier<T> computation) {
     return QueryComputation.runComputation(
         memory, () -> Checkpoints.runWithCheck(this::pollCancellation, computation));
+  }
+
+  public MemoryCache getCache() {
+    return memory.getPool().getCache();
   }
 
   public long getAvailableBytes() {

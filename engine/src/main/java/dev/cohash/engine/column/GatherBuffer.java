@@ -1,5 +1,7 @@
 package dev.cohash.engine.column;
 
+import static dev.cohash.engine.column.NarrowCodes.NULL_CODE;
+
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
@@ -119,10 +121,34 @@ public final class GatherBuffer {
     return gatherValues(source, clampedRows, rowCount, output);
   }
 
-  /** Returns the stored values of {@code rows}. */
-  int[] gatherNarrowRows(NarrowColumn narrow, int[] rows, int rowCount) {
-    narrow.gatherRows(rows, rowCount, reserveCodes(rowCount));
-    return codes;
+  /** Like {@link #gatherOptionalRows}, and as fast as {@link #gatherRows} if all rows exist. */
+  public Vector gatherAnyRows(Vector source, int[] rows, int rowCount) {
+    return Kernels.getCurrent().combineBits(rows, rowCount) < 0
+        ? gatherOptionalRows(source, rows, rowCount)
+        : gatherRows(source, rows, rowCount);
+  }
+
+  /** Returns {@code rows} of a column of longs without NULLs. */
+  Offsets gatherOffsets(NarrowColumn source, int[] rows, int rowCount) {
+    source.codes().gatherCodes(rows, rowCount, reserveCodes(rowCount));
+    return new Offsets(codes, source.min(), source.max());
+  }
+
+  /** {@code rows} may have {@link Chunks#NO_ROW} only if they {@code areOptional}. */
+  Vector gatherRows(NarrowColumn source, int[] rows, boolean areOptional, int rowCount) {
+    Kernels kernels = Kernels.getCurrent();
+    source.codes().gatherCodes(rows, rowCount, reserveCodes(rowCount));
+    boolean hasNulls =
+        (areOptional || source.hasNulls())
+            && kernels.flagInts(codes, NULL_CODE, NULL_CODE, rowCount, reserveNulls(rowCount)) > 0;
+    if (hasNulls) {
+      kernels.replaceFlagged(codes, nulls, 0, rowCount, codes);
+    }
+    if (source.dictionary() != null) {
+      return new TextVector(codes, hasNulls ? nulls : null, source.dictionary());
+    }
+    kernels.widenInts(codes, source.min(), rowCount, reserveLongs(rowCount));
+    return new LongVector(longs, hasNulls ? nulls : null, source.min(), source.max());
   }
 
   /** Leaves the results of the other methods valid. */

@@ -2,7 +2,6 @@ package dev.cohash.engine.column;
 
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
@@ -127,9 +126,7 @@ public final class GatheredColumns implements ColumnSource {
           switch (mode) {
             case RANGE -> buffer.copyRange(source.getColumn(columnIndex), start, rowCount);
             case ROWS -> gatherColumn(columnIndex, buffer);
-            case SPARSE_ROWS -> scatterColumn(source.getColumn(columnIndex), buffer);
-            case OPTIONAL_ROWS ->
-                buffer.gatherOptionalRows(source.getColumn(columnIndex), rows, rowCount);
+            case SPARSE_ROWS, OPTIONAL_ROWS -> gatherOptionalRows(columnIndex, buffer);
             case NULLS -> Chunks.getNullChunk(types.get(columnIndex));
           };
       columns[columnIndex] = column;
@@ -143,10 +140,9 @@ public final class GatheredColumns implements ColumnSource {
       return buffers[columnIndex].gatherOffsets(sourceOffsets, rows, rowCount);
     }
     NarrowColumn narrow = findNarrowColumn(columnIndex);
-    return narrow != null && source.getColumn(columnIndex) instanceof LongVector longs
-        ? new Offsets(
-            buffers[columnIndex].gatherNarrowRows(narrow, rows, rowCount), longs.min(), longs.max())
-        : null;
+    return narrow == null || narrow.hasNulls()
+        ? null
+        : buffers[columnIndex].gatherOffsets(narrow, rows, rowCount);
   }
 
   private Vector gatherColumn(int columnIndex, GatherBuffer buffer) {
@@ -154,17 +150,25 @@ public final class GatheredColumns implements ColumnSource {
     if (gathered != null) {
       return buffer.widenOffsets(gathered, rowCount);
     }
-    Vector column = source.getColumn(columnIndex);
-    if (selection != null) {
-      return buffer.compactRows(column, selection);
+    Vector values = gatherFromSource(columnIndex, buffer);
+    if (values != null) {
+      return values;
     }
-    NarrowColumn narrow = column instanceof TextVector ? findNarrowColumn(columnIndex) : null;
-    return narrow == null
-        ? buffer.gatherRows(column, rows, rowCount)
-        : new TextVector(
-            buffer.gatherNarrowRows(narrow, rows, rowCount),
-            null,
-            ((TextVector) column).dictionary());
+    Vector column = source.getColumn(columnIndex);
+    return selection != null
+        ? buffer.compactRows(column, selection)
+        : buffer.gatherRows(column, rows, rowCount);
+  }
+
+  /** Returns null unless the source is a {@link GatherSource} that reads the rows itself. */
+  private @Nullable Vector gatherFromSource(int columnIndex, GatherBuffer buffer) {
+    if (!(source instanceof GatherSource gatherSource)) {
+      return null;
+    }
+    NarrowColumn narrow = findNarrowColumn(columnIndex);
+    return narrow != null
+        ? buffer.gatherRows(narrow, getOptionalRows(), mode != Mode.ROWS, rowCount)
+        : gatherSource.gatherRows(columnIndex, getOptionalRows(), rowCount);
   }
 
   private @Nullable NarrowColumn findNarrowColumn(int columnIndex) {
@@ -173,8 +177,13 @@ public final class GatheredColumns implements ColumnSource {
         : null;
   }
 
-  private Vector scatterColumn(Vector column, GatherBuffer buffer) {
-    if (column instanceof LongVector longs) {
+  private Vector gatherOptionalRows(int columnIndex, GatherBuffer buffer) {
+    Vector values = gatherFromSource(columnIndex, buffer);
+    if (values != null) {
+      return values;
+    }
+    Vector column = source.getColumn(columnIndex);
+    if (mode == Mode.SPARSE_ROWS && column instanceof LongVector longs) {
       return buffer.scatterRows(longs, rows, targetRows, valueCount, rowCount);
     }
     return buffer.gatherOptionalRows(column, getOptionalRows(), rowCount);

@@ -167,6 +167,19 @@ public final class RowSelection {
     }
   }
 
+  /** Copies the selected ones of the rows from {@code values[start]} on. */
+  public void copyInts(int[] values, int start, int[] output) {
+    if (isWhole() || (compactsByFlags() && hasShare(FLAG_ADVANTAGE))) {
+      System.arraycopy(values, start, output, 0, wholeRowCount);
+      if (!isWhole()) {
+        compactInts(output, output);
+      }
+    } else {
+      Chunks.addToInts(getPositions(), start, rowCount, output);
+      Chunks.gatherInts(values, output, rowCount, output);
+    }
+  }
+
   /** Returns whether the kernels that take {@link #getFlags} are faster than gathers. */
   boolean compactsByFlags() {
     return hasFlags

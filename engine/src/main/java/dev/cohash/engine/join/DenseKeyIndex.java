@@ -22,7 +22,7 @@ final class DenseKeyIndex {
   static final int MIN_PROBE_COUNT = 1 << 15;
 
   /** The groups of more keys do not fit the L2 cache. */
-  private static final int MAX_KEY_SPAN = 1 << 19;
+  static final int MAX_KEY_SPAN = 1 << 19;
 
   /** The groups of fewer keys fit the L1 cache. */
   private static final int MIN_FILTERED_KEY_SPAN = 1 << 12;
@@ -65,16 +65,7 @@ final class DenseKeyIndex {
 
   /** Writes the offset of the key in column {@code keyIndex} of each row. */
   void computeOffsets(ColumnSource left, int keyIndex, int rowCount, int[] output) {
-    Kernels kernels = Kernels.getCurrent();
-    int span = (int) (max - min);
-    Offsets offsets = left.findOffsets(keyIndex);
-    if (offsets != null
-        && Offsets.canSpan(Math.min(min, offsets.min()), Math.max(max, offsets.max()))) {
-      clampOffsets(offsets.values(), (int) (offsets.min() - min), span + 1, rowCount, output);
-    } else {
-      LongVector keys = (LongVector) left.getColumn(keyIndex);
-      kernels.computeOffsets(keys.values(), keys.nulls(), min, max, span + 1, rowCount, output);
-    }
+    var _ = Offsets.rebaseColumn(left, keyIndex, min, max, (int) (max - min) + 1, rowCount, output);
   }
 
   /** Selects the rows whose key is present, and moves their offsets to the front. */
@@ -89,12 +80,5 @@ final class DenseKeyIndex {
   /** Replaces each offset by its group, or by {@code NO_ROW}. */
   void findGroups(int[] offsets, int rowCount) {
     Kernels.getCurrent().gatherInts(groups, offsets, rowCount, offsets);
-  }
-
-  /** Clearing the sign bit moves an offset below the bounds above them. */
-  private static void clampOffsets(int[] offsets, int base, int limit, int rowCount, int[] output) {
-    for (int row = 0; row < rowCount; row++) {
-      output[row] = Math.min((offsets[row] + base) & Integer.MAX_VALUE, limit);
-    }
   }
 }

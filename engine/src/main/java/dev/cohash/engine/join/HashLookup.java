@@ -4,7 +4,6 @@ import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
@@ -117,17 +116,8 @@ final class HashLookup implements RowLookup, GatherSource {
       int rowCount,
       RowSelection leftRows,
       int[] rightRows) {
-    Offsets offsets = left.findOffsets(keyColumnIndexes[0]);
-    if (offsets != null && offsets.min() >= range.min() && offsets.max() <= range.max()) {
-      Chunks.addToInts(offsets.values(), (int) (offsets.min() - range.min()), rowCount, rightRows);
-      leftRows.selectAll(rowCount);
-      return;
-    }
-    LongVector column = (LongVector) left.getColumn(keyColumnIndexes[0]);
-    Kernels kernels = Kernels.getCurrent();
-    kernels.computeOffsets(
-        column.values(), column.nulls(), range.min(), range.max(), NO_ROW, rowCount, rightRows);
-    if (column.nulls() == null && column.min() >= range.min() && column.max() <= range.max()) {
+    if (Offsets.rebaseColumn(
+        left, keyColumnIndexes[0], range.min(), range.max(), NO_ROW, rowCount, rightRows)) {
       leftRows.selectAll(rowCount);
     } else {
       leftRows.selectMatches(rightRows, rowCount);

@@ -43,20 +43,16 @@ public final class IndexLookup implements RowLookup {
   /** The rows to which the current matches refer. */
   private ColumnSource output;
 
-  /**
-   * {@code right} reads {@code scan}, and returns at most one row for each of its rows. That row
-   * does not change while {@code bucket} does not.
-   */
+  /** The output of {@code pipeline} for a row does not change while {@code bucket} does not. */
   public IndexLookup(
       int ordinalColumnIndex,
-      IndexScan scan,
-      Operator right,
+      SeekablePipeline pipeline,
       PlanNode.Join join,
       BucketCursor bucket,
       ExecutionLimits limits) {
     this.ordinalColumnIndex = ordinalColumnIndex;
-    this.scan = scan;
-    this.right = right;
+    scan = pipeline.scan();
+    right = pipeline.output();
     writesMatches = LookupJoinOperator.readsRightRows(join);
     cache =
         new LookupCache(scan, right, Layouts.getTypes(join.right().getOutputs()), bucket, limits);

@@ -134,7 +134,8 @@ public final class JoinTable {
                       Suppliers.memoize(
                           () ->
                               Optional.ofNullable(
-                                  NarrowColumn.narrowColumn(column, rows.rowCount(), limits))))
+                                  NarrowColumn.narrowColumn(
+                                      column, rows.rowCount(), null, rows.rowCount(), limits))))
               .toList();
     }
   }

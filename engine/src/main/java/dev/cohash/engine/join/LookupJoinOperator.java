@@ -12,6 +12,7 @@ import dev.cohash.engine.column.Codes;
 import dev.cohash.engine.column.GatheredColumns;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.column.StoredRows;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.storage.table.ValueBounds;
@@ -146,6 +147,13 @@ public final class LookupJoinOperator implements Operator {
   @Override
   public @Nullable ValueBounds findBounds(int columnIndex) {
     return columnIndex < leftColumnCount ? left.findBounds(columnIndex) : null;
+  }
+
+  @Override
+  public @Nullable StoredRows findStoredRows(int columnIndex) {
+    return leftColumnIndexes[columnIndex] >= 0
+        ? left.findStoredRows(leftColumnIndexes[columnIndex])
+        : null;
   }
 
   /** Shrinks the left chunk to the rows that have a match, and returns their count. */

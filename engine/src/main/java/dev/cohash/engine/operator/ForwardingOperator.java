@@ -4,6 +4,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Codes;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.column.StoredRows;
 import dev.cohash.storage.table.ValueBounds;
 import org.jspecify.annotations.Nullable;
 
@@ -40,5 +41,10 @@ public abstract class ForwardingOperator implements Operator {
   @Override
   public final @Nullable ValueBounds findBounds(int columnIndex) {
     return getDelegate().findBounds(columnIndex);
+  }
+
+  @Override
+  public final @Nullable StoredRows findStoredRows(int columnIndex) {
+    return getDelegate().findStoredRows(columnIndex);
   }
 }

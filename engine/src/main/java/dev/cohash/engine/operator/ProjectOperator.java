@@ -6,6 +6,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Codes;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.column.StoredRows;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.Projection;
 import java.util.List;
@@ -16,10 +17,19 @@ public final class ProjectOperator implements Operator {
   private final Operator input;
   private final Projection projection;
 
+  /** By output: the input column that it repeats, or -1. */
+  private final int[] inputColumnIndexes;
+
   public ProjectOperator(Operator input, List<Variable> layout, List<Expression> expressions) {
     this.input = input;
 
     projection = ExpressionCompiler.compileProjection(expressions, layout);
+    inputColumnIndexes =
+        expressions.stream()
+            .mapToInt(
+                expression ->
+                    expression instanceof Variable variable ? layout.indexOf(variable) : -1)
+            .toArray();
   }
 
   @Override
@@ -59,5 +69,12 @@ public final class ProjectOperator implements Operator {
   @Override
   public @Nullable Codes findCodes(int columnIndex) {
     return projection.findCodes(columnIndex);
+  }
+
+  @Override
+  public @Nullable StoredRows findStoredRows(int columnIndex) {
+    return inputColumnIndexes[columnIndex] < 0
+        ? null
+        : input.findStoredRows(inputColumnIndexes[columnIndex]);
   }
 }

@@ -12,7 +12,11 @@ import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.column.StoredRows;
 import dev.cohash.storage.kernel.BitUnpacker;
+import dev.cohash.storage.segment.Segment;
+import dev.cohash.storage.segment.StoredColumn;
+import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.OffsetReader;
 import dev.cohash.storage.table.TableSnapshot;
@@ -136,6 +140,21 @@ final class ScanChunk {
     return ordinals == null && columns[columnIndex].reader instanceof ScanColumn.Stored stored
         ? stored.readBounds(table, start, rows.getWholeRowCount())
         : null;
+  }
+
+  /** {@code tableColumnIndex} is an index in the table, not among the scan's outputs. */
+  @Nullable StoredRows findStoredRows(int tableColumnIndex) {
+    int segmentIndex = table.findSegment(start);
+    int streamStart = start - table.getSegmentStart(segmentIndex);
+    Segment segment = table.getSegment(segmentIndex);
+    StoredColumn stream =
+        ordinals == null
+                && tableColumnIndex >= 0
+                && streamStart + rows.getWholeRowCount() <= segment.getRowCount()
+                && segment.findOmittedKeySource(tableColumnIndex) == TableLayout.NONE
+            ? segment.findColumn(tableColumnIndex)
+            : null;
+    return stream == null ? null : new StoredRows(stream, segment.getRowCount(), streamStart, rows);
   }
 
   void retainRows(int[] selection, int retainedCount) {

@@ -3,6 +3,7 @@ package dev.cohash.engine.scan;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
+import dev.cohash.engine.column.StoredRows;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.TableSnapshot;
@@ -59,5 +60,10 @@ public abstract sealed class TableScan implements Operator permits SequentialSca
   @Override
   public final @Nullable ValueBounds findBounds(int columnIndex) {
     return chunk.findBounds(columnIndex);
+  }
+
+  @Override
+  public final @Nullable StoredRows findStoredRows(int columnIndex) {
+    return chunk.findStoredRows(columnIndexes.get(columnIndex));
   }
 }
