@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.cohash</groupId>
+      <artifactId>cohash-dispatch</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
       <artifactId>cohash-storage</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,7 +18,7 @@ The coordinator charges the inputs to the session, within the role's third of th
 
 ## Test
 
-`running_writes_exhaust_heaps.py`, `LiveHeapTest` and `WriterSchedulerTest`.
+`running_writes_exhaust_heaps.py`, `LiveHeapTest` and `WriteSimulationTest`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ through `CoreThrottle`. A turn is a span of time and no lock, so a worker that i
 
 ## Test
 
-`slow_write_blocks_other_roles.py` (the `INSERT` takes 0.45 s) and `WriterSchedulerTest`.
+`slow_write_blocks_other_roles.py` (the `INSERT` takes 0.45 s) and `WriteSimulationTest`.
 
 ## Cost
 

@@ -110,8 +110,10 @@ public final class Coordinator implements AutoCloseable {
     closer.register(metadata::close);
     HealthMonitor health = new HealthMonitor(transport);
     health.startHeartbeats(metadata::getLastKnownState);
+    QueryDispatcher dispatcher = new QueryDispatcher(transport, health);
     LoadService loader =
-        new LoadService(metadata, transport, health::isUp, config.dataDirectory().resolve("spool"));
+        new LoadService(
+            metadata, transport, dispatcher, health::isUp, config.dataDirectory().resolve("spool"));
     closer.register(loader::close);
     Monitoring monitoring =
         new Monitoring(
@@ -131,7 +133,7 @@ public final class Coordinator implements AutoCloseable {
         WarmUpRequest.class, _ -> CompletableFuture.completedFuture(workload));
     return new SessionServices(
         metadata,
-        new QueryDispatcher(transport, health),
+        dispatcher,
         new RetentionCheck(transport),
         loader,
         monitoring,

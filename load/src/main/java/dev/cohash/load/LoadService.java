@@ -3,8 +3,10 @@ package dev.cohash.load;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.context.NodeSuspicions;
+import dev.cohash.load.context.WriteEndpoint;
 import dev.cohash.load.routing.ReadRowCheck;
 import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.metadata.MetadataService;
@@ -48,6 +50,7 @@ public final class LoadService implements AutoCloseable {
 
   private final MetadataService metadata;
   private final Transport transport;
+  private final WriteEndpoint writes;
   private final NodeSuspicions nodes;
   private final Path spoolDirectory;
   private final int parallelism;
@@ -60,10 +63,15 @@ public final class LoadService implements AutoCloseable {
   private volatile boolean hasOpenedBatch;
 
   public LoadService(
-      MetadataService metadata, Transport transport, IntPredicate isNodeUp, Path spoolDirectory)
+      MetadataService metadata,
+      Transport transport,
+      QueryDispatcher dispatcher,
+      IntPredicate isNodeUp,
+      Path spoolDirectory)
       throws IOException {
     this.metadata = metadata;
     this.transport = transport;
+    this.writes = new WriteEndpoint(transport, dispatcher);
     this.nodes = new NodeSuspicions(isNodeUp);
     this.spoolDirectory = Files.createDirectories(spoolDirectory);
     Runtime runtime = Runtime.getRuntime();
@@ -164,6 +172,7 @@ public final class LoadService implements AutoCloseable {
     return new LoadContext(
         metadata,
         transport,
+        writes,
         nodes,
         spoolDirectory,
         executor,

@@ -9,6 +9,8 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.dispatch.coordinator.HealthMonitor;
+import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.node.load.KeyLookupService;
@@ -67,7 +69,13 @@ final class LoadCluster implements AutoCloseable {
                 MetadataConfig.DEFAULT_REPLICATION_FACTOR,
                 MetadataConfig.DEFAULT_REPAIR_GRACE_PERIOD),
             transport);
-    loader = new LoadService(metadata, transport, nodes::containsKey, directory.resolve("spool"));
+    loader =
+        new LoadService(
+            metadata,
+            transport,
+            new QueryDispatcher(transport, new HealthMonitor(transport)),
+            nodes::containsKey,
+            directory.resolve("spool"));
     startNodes();
   }
 

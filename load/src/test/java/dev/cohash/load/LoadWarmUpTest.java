@@ -2,8 +2,11 @@ package dev.cohash.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.dispatch.coordinator.HealthMonitor;
+import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.context.NodeSuspicions;
+import dev.cohash.load.context.WriteEndpoint;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.rpc.Address;
@@ -38,6 +41,8 @@ class LoadWarmUpTest {
           new LoadContext(
               metadata,
               transport,
+              new WriteEndpoint(
+                  transport, new QueryDispatcher(transport, new HealthMonitor(transport))),
               new NodeSuspicions(_ -> false),
               spoolDirectory,
               Runnable::run,

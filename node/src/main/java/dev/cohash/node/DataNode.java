@@ -9,7 +9,7 @@ import dev.cohash.dispatch.node.QueryService;
 import dev.cohash.node.backup.MaintenanceService;
 import dev.cohash.node.load.KeyLookupService;
 import dev.cohash.node.load.StagingService;
-import dev.cohash.node.load.WriteJobService;
+import dev.cohash.node.load.WriteService;
 import dev.cohash.node.query.EngineBackend;
 import dev.cohash.node.query.NodeWarmUp;
 import dev.cohash.node.query.RangeService;
@@ -87,11 +87,13 @@ public final class DataNode implements AutoCloseable {
             spillStore::openSpace,
             coreCount,
             random.split());
-    EngineBackend backend = new EngineBackend(store, replication::awaitVersion, exchanges);
+    EngineBackend backend =
+        new EngineBackend(
+            store,
+            replication::awaitVersion,
+            exchanges,
+            new WriteService(config.id(), transport, store, staging));
     resources.register(backend::close);
-    resources.register(
-        new WriteJobService(config.id(), transport, store, staging, replication::awaitVersion)
-            ::close);
     resources.register(transport::close);
     QueryService queries = new QueryService(transport, backend, random, config.faultInjection());
     new RangeService(transport, exchanges, queries, backend, random);

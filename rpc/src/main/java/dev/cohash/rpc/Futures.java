@@ -1,5 +1,6 @@
 package dev.cohash.rpc;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.time.Duration;
@@ -8,12 +9,18 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Combines and awaits the futures of a {@link Transport}. */
 public final class Futures {
+  /**
+   * Long enough that a node reassigns a waiting worker's core, and too short to count as a stall.
+   */
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+
   private Futures() {}
 
   /** Blocks until {@code future} completes, and throws its failure as a {@link SqlException}. */
@@ -29,6 +36,16 @@ public final class Futures {
       Thread.currentThread().interrupt();
       throw new SqlException(SqlState.QUERY_CANCELED, "the wait was interrupted", null, exception);
     }
+  }
+
+  /** As {@link #awaitResult}. {@code check} runs repeatedly while waiting, and throws to stop. */
+  public static <T> T awaitResult(CompletableFuture<T> future, Runnable check) {
+    CountDownLatch completion = new CountDownLatch(1);
+    var _ = future.whenComplete((_, _) -> completion.countDown());
+    while (!Uninterruptibles.awaitUninterruptibly(completion, CHECK_INTERVAL)) {
+      check.run();
+    }
+    return awaitResult(future);
   }
 
   /**

@@ -212,6 +212,16 @@ public final class QueryRunner {
         query.plan(), state.catalog(), state.manifest(), this::checkCancellation);
   }
 
+  /** Returns about the rows that {@code query} reads. */
+  public long estimateScannedRows(PlannedQuery query) {
+    ClusterState state = query.read().state();
+    return runPlanningStep(
+        this::checkCancellation,
+        () ->
+            new ScanEstimator(state.catalog(), state.manifest())
+                .estimateRowCount(query.plan().root()));
+  }
+
   /** Returns the account for the inputs of the write of {@code query}. The caller closes it. */
   public WriteInputMemory openInputMemory(PlannedQuery query) {
     return new WriteInputMemory(memory, query.deadlineNanos(), this::checkCancellation);

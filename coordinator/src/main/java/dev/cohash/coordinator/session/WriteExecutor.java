@@ -21,6 +21,7 @@ import dev.cohash.execution.stage.WriterStage;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.batch.ValueLengthCheck;
 import dev.cohash.load.digest.StatementText;
+import dev.cohash.load.request.WriteSource;
 import dev.cohash.load.step.NodeWrite;
 import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.rpc.cluster.ClusterState;
@@ -161,17 +162,17 @@ record WriteExecutor(
                 new NodeWrite(
                     table,
                     changes,
-                    inputs.fragment(),
+                    new WriteSource(
+                        inputs.fragment(),
+                        queryRunner.estimateScannedRows(query),
+                        query.deadlineNanos()),
                     inputs.coordinatorRows(),
                     query.plan().keyIndexes(),
                     ValueLengthCheck.listLimitedColumns(source.root(), changes),
                     transaction.getStatus() != TransactionStatus.IDLE
                         || execution.inStatementList(),
                     readsPinnedVersion);
-            return batch.writeOnNodes(
-                write,
-                query.read().state().manifest(),
-                progressListener.andThen(rowCount -> checkDeadline(query, rowCount)));
+            return batch.writeOnNodes(write, query.read().state().manifest(), progressListener);
           });
     }
   }
@@ -270,14 +271,5 @@ record WriteExecutor(
 
   private boolean isResend() {
     return transaction.getAttempt().findFirstAttempt().isPresent();
-  }
-
-  private static void checkDeadline(QueryRunner.PlannedQuery query, long rowCount) {
-    if (System.nanoTime() - query.deadlineNanos() > 0) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "the statement had computed %d rows when cohash.max_deadline passed".formatted(rowCount),
-          "Nothing was stored. Write fewer rows at a time, or have an admin raise that limit of the role.");
-    }
   }
 }

@@ -86,8 +86,16 @@ public final class AttemptGroup {
     return downTimeout;
   }
 
-  /** Returns the status of {@code peer}, by timeouts that fit this task's deadline. */
+  /**
+   * Returns the status of {@code peer}, by timeouts that fit this task's deadline. A write counts
+   * on a peer until it is down.
+   */
   public PeerStatus getPeerStatus(Address peer) {
+    if (task.isWrite()) {
+      return requester.getDetector().isDown(peer, downTimeout)
+          ? PeerStatus.SUSPECTED
+          : PeerStatus.RESPONSIVE;
+    }
     return requester.getDetector().getStatus(peer, downTimeout, task.estimateDeliveryTime());
   }
 

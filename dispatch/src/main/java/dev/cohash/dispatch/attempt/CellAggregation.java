@@ -55,6 +55,7 @@ public final class CellAggregation implements ResultSource {
   private final UnavailablePartitions unavailable = new UnavailablePartitions();
   private final long startNanos;
   private final boolean isReplicatedOnly;
+  private final boolean isWrite;
   private final long replicatedHedgeDelayNanos;
 
   /** The time until three quarters of the attempts had finished; 0 before that. */
@@ -83,6 +84,7 @@ public final class CellAggregation implements ResultSource {
     members = layout.members().stream().map(NodeInfo::getAddress).toList();
     partitionIndexes = partitions.toIndexes();
     isReplicatedOnly = assignment.task().isReplicatedOnly();
+    isWrite = assignment.task().isWrite();
     replicatedHedgeDelayNanos = Math.max(MIN_STRAGGLER_DELAY_NANOS, assignment.timeoutNanos() / 8);
     startNanos = eventLoop.getTimeNanos();
     group =
@@ -103,7 +105,7 @@ public final class CellAggregation implements ResultSource {
     boolean isFirstCall = group.getAllAttempts().isEmpty();
     group.setRequired(partitions);
     startAttempts();
-    if (isFirstCall) {
+    if (isFirstCall && !isWrite) {
       warmColdMembers();
     }
   }
@@ -211,7 +213,7 @@ public final class CellAggregation implements ResultSource {
     List<Attempt> liveAttempts = new ArrayList<>();
     List<PartitionSet> progressing = new ArrayList<>();
     List<PartitionSet> onSchedule = new ArrayList<>();
-    boolean hasStragglers = checkStragglers();
+    boolean hasStragglers = !isWrite && checkStragglers();
     boolean isWidespread = isSilenceWidespread();
     for (Attempt attempt : group.getActiveAttempts()) {
       PeerStatus status = group.getPeerStatus(attempt.getPeer());
@@ -246,8 +248,12 @@ public final class CellAggregation implements ResultSource {
       // One silent node may be one of many, so test them all at once rather than in sequence.
       probeMembersOnce();
     }
-    hedgePartitions(stalled.minus(unassigned), false);
-    hedgePartitions(late, true);
+    if (isWrite) {
+      hedgeOnIdleMembers(stalled.minus(unassigned));
+    } else {
+      hedgePartitions(stalled.minus(unassigned), false);
+      hedgePartitions(late, true);
+    }
     assignPartitions(unassigned);
     hedgeReplicatedRound();
   }
@@ -365,6 +371,21 @@ public final class CellAggregation implements ResultSource {
                 hedged,
                 isSpeculative || isReplicatedOnly ? Purpose.NODE_HEDGE : Purpose.REPLICA_HEDGE);
           }
+        });
+  }
+
+  /**
+   * A write has no deadline to end its wait for a hanging disk, so its hedges draw on no budget.
+   * They instead go only to members that have finished their own partitions.
+   */
+  private void hedgeOnIdleMembers(PartitionSet partitions) {
+    Map<Address, PartitionSet> hedges =
+        ReplicaAssigner.assignPartitions(findCandidates(partitions));
+    group.getActiveAttempts().forEach(attempt -> hedges.remove(attempt.getPeer()));
+    hedges.forEach(
+        (node, hedged) -> {
+          hedgeCount += hedged.getCount();
+          startAttempt(node, hedged, Purpose.REPLICA_HEDGE);
         });
   }
 

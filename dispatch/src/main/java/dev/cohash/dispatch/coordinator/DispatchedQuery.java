@@ -273,7 +273,8 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
             isReplicatedOnly,
             new SchedulingPolicy(
                 queryId, demand.user(), goal, sampleShare, fragment.minUnitsPerPartition()),
-            demand.profile().profilesOperators());
+            demand.profile().profilesOperators(),
+            null);
   }
 
   /**

@@ -8,11 +8,14 @@ import dev.cohash.dispatch.wave.Demand;
 import dev.cohash.dispatch.wave.ScanSize;
 import dev.cohash.dispatch.wave.Wave;
 import dev.cohash.dispatch.wave.WaveScheduler;
+import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.security.SecureRandom;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -81,10 +84,7 @@ public final class QueryDispatcher {
       Wave wave,
       SamplePrefix prefix,
       Consumer<Activity> activityListener) {
-    if (!state.placement().isAssigned()) {
-      throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW, "the cluster is waiting for its initial data nodes");
-    }
+    checkAssigned(state);
     WaveSample sample = WaveSample.chooseSample(demand, scanSize, wave);
     DispatchedQuery query =
         openRounds(
@@ -112,6 +112,43 @@ public final class QueryDispatcher {
                       activityListener)));
     }
     return query;
+  }
+
+  /**
+   * Queues a write. The result completes once {@code sink} has accepted all its partitions, and
+   * fails with a {@link dev.cohash.dispatch.wave.DeadlineExceededException} at its deadline.
+   * Completing it from outside stops the write.
+   */
+  public CompletableFuture<?> submitWrite(WriteRequest request, WriteSink sink) {
+    ClusterState state = sink.getState();
+    EventLoop eventLoop = requester.getTransport().getEventLoop();
+    WriteWaves waves = new WriteWaves(eventLoop, request, sink, this::createContext);
+    CompletableFuture<?> result =
+        scheduler
+            .submitQuery(
+                new Demand(request.roleName(), 1, true, request.budget()),
+                new ScanSize(
+                    state.manifest().partitions().size(),
+                    0,
+                    state.nodes().size(),
+                    request.scannedRowCount()),
+                waves)
+            .getResult();
+    var _ = result.whenCompleteAsync((_, _) -> waves.stopLastWave(), eventLoop);
+    return result;
+  }
+
+  private QueryContext createContext(ClusterState state) {
+    checkAssigned(state);
+    return new QueryContext(
+        requester, health, scheduler, state, health.getTopology(state), new HashSet<>());
+  }
+
+  private static void checkAssigned(ClusterState state) {
+    if (!state.placement().isAssigned()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW, "the cluster is waiting for its initial data nodes");
+    }
   }
 
   private DispatchedQuery openRounds(

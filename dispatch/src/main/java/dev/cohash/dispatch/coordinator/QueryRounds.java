@@ -324,6 +324,7 @@ final class QueryRounds {
             new TreeDispatch(
                 context,
                 sample,
+                chooseReplicas(context, sample),
                 pruned,
                 task,
                 deadlineNanos,
@@ -338,6 +339,13 @@ final class QueryRounds {
         dispatch = tree;
       }
       dispatch.startDispatch();
+    }
+
+    /** A smaller sample is drawn from the first replicas of few nodes. */
+    private IntFunction<int[]> chooseReplicas(QueryContext context, PlannedSample drawn) {
+      return 2 * drawn.getSize() > partitionCount && NodeCovers.isWorthwhile(state)
+          ? index -> context.topology().getCovers().getReplicaIndexes(queryId, index)
+          : context.topology()::getReplicaIndexes;
     }
 
     /** A first wave has hardly more than the minimum, but must leave time to its later rounds. */

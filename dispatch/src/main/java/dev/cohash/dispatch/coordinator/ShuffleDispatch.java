@@ -511,7 +511,8 @@ final class ShuffleDispatch {
         state.manifest().replicated().contentId(),
         true,
         new SchedulingPolicy(queryId, user, SchedulingPolicy.Goal.REQUIRE_EXACT, 0, 1),
-        profile.profilesOperators());
+        profile.profilesOperators(),
+        null);
   }
 
   private Generation getGeneration(long exchangeId) {

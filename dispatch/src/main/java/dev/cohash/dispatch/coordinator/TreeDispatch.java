@@ -87,9 +87,11 @@ final class TreeDispatch implements Dispatch {
   private long nextShortfallCheckNanos;
   private boolean hasCheckedResults;
 
+  /** {@code replicaIndexes} gives the members of a partition's cell to ask, in order. */
   TreeDispatch(
       QueryContext query,
       PlannedSample sample,
+      IntFunction<int[]> replicaIndexes,
       PartitionSet pruned,
       Task task,
       long deadlineNanos,
@@ -98,12 +100,7 @@ final class TreeDispatch implements Dispatch {
       Runnable listener) {
     this.query = query;
     this.sample = sample;
-    // A smaller sample is drawn from the first replicas of few nodes.
-    replicaIndexes =
-        2 * sample.getSize() > query.getPartitionCount() && NodeCovers.isWorthwhile(query.state())
-            ? index ->
-                query.topology().getCovers().getReplicaIndexes(task.policy().queryId(), index)
-            : query.topology()::getReplicaIndexes;
+    this.replicaIndexes = replicaIndexes;
     pruning = new PrunedRequest(pruned, query.getPartitionCount(), demand.requiresExact());
     fragmentBytes = task.fragment().length;
     budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
@@ -176,6 +173,11 @@ final class TreeDispatch implements Dispatch {
     return awaitsOnlyFewStalled
         || (nowNanos - budget.getEndNanos(group.getResultBytes() + heldBytes) > 0
             && !awaitsDueResults());
+  }
+
+  /** Returns whether every awaited partition is blocked, or on a silent node. */
+  boolean isStalled() {
+    return getStalled().containsAll(getAwaited());
   }
 
   private PartitionSet getAwaited() {
@@ -268,6 +270,10 @@ final class TreeDispatch implements Dispatch {
 
   private List<AttemptGroup> listGroups() {
     return backup == null ? List.of(group) : List.of(group, backup.getGroup());
+  }
+
+  PartitionSet getIncluded() {
+    return group.getIncluded();
   }
 
   private int getIncludedCount() {

@@ -1,11 +1,8 @@
 package dev.cohash.dispatch.exchange;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.vector.Batch;
-import java.util.Base64;
+import dev.cohash.rpc.Receipts;
 import java.util.List;
 
 /**
@@ -21,17 +18,11 @@ public record WriterReceipt(
 
   /** Returns one row of {@link ExchangeSink#RECEIPT_OUTPUTS}. */
   public Batch toBatch() {
-    String text =
-        Base64.getEncoder().encodeToString(WireCodec.encodeValue(this, WriterReceipt.class));
-    return Batch.fromRows(
-        List.of(ExchangeSink.RECEIPT_OUTPUTS.getFirst().type()), List.of(List.of(text)));
+    return Receipts.encodeReceipt(this, WriterReceipt.class);
   }
 
   /** Decodes the concatenation of results of {@link #toBatch}. */
   public static List<WriterReceipt> fromBatch(Batch rows) {
-    return rows.toRows().stream()
-        .map(row -> Base64.getDecoder().decode((String) requireNonNull(row.getFirst())))
-        .map(bytes -> WireCodec.decodeValue(bytes, WriterReceipt.class))
-        .toList();
+    return Receipts.decodeReceipts(rows, WriterReceipt.class);
   }
 }

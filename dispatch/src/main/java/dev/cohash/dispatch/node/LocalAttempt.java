@@ -127,7 +127,10 @@ final class LocalAttempt implements ResultSource {
   @Override
   public Progress getProgress() {
     PartitionSet running = getPartitions(Subtask::isRunning);
-    PartitionSet stalled = localTask.isStalled() ? delayed.plus(running) : delayed;
+    // The workers of a write are limited, so its queued partitions wait for the stalled ones.
+    PartitionSet blocked =
+        localTask.getTask().isWrite() ? getPartitions(subtask -> !subtask.isExecuted()) : running;
+    PartitionSet stalled = localTask.isStalled() ? delayed.plus(blocked) : delayed;
     if (eventLoop.getTimeNanos() - startNanos > VERSION_WAIT_NANOS) {
       stalled = stalled.plus(awaitingVersion);
     }

@@ -84,6 +84,9 @@ final class LocalTask {
     job =
         scheduler.createJob(
             task.policy(), new RoundBudget(nowNanos, nowNanos + assignment.timeoutNanos()));
+    if (task.isWrite()) {
+      scheduler.markWrite(job);
+    }
     resultMemory =
         new ResultMemory(
             backend.getMemoryPool(), task, "partial results", eventLoop, this::revokeResults);

@@ -30,6 +30,9 @@ final class PollResponder {
   /** Work stops if the requester does not poll for this long, because it has failed or moved on. */
   private static final Duration LEASE = Duration.ofMillis(1_500);
 
+  /** A write may have worked for minutes, which a pause of its requester must not discard. */
+  private static final Duration WRITE_LEASE = LEASE.multipliedBy(20);
+
   /** The first report of a stalled partition comes this early, so that its hedge starts early. */
   private static final int STALL_REPORT_MILLIS = 10;
 
@@ -202,7 +205,8 @@ final class PollResponder {
   }
 
   private boolean isPastHoldDeadline() {
-    return transport.getEventLoop().getTimeNanos() - holdDeadlineNanos > 0;
+    // The receipts of a write repeat nothing, and their loss would repeat all their work.
+    return task.isWrite() || transport.getEventLoop().getTimeNanos() - holdDeadlineNanos > 0;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -256,7 +260,7 @@ final class PollResponder {
       // If this report is lost, the requester repeats its assignment and the kept results answer.
       closeResponder();
     } else {
-      setTimer(LEASE, this::closeResponder);
+      setTimer(task.isWrite() ? WRITE_LEASE : LEASE, this::closeResponder);
     }
   }
 

@@ -29,7 +29,8 @@ public interface QueryBackend {
 
     /** A computed bucket costs a scan of all keys, which pays only for the smallest sample. */
     default boolean hasBucketSteps(Task task) {
-      return isBucketed() || (task.policy().goal().isSmallest() && canComputeBuckets());
+      return !task.isWrite()
+          && (isBucketed() || (task.policy().goal().isSmallest() && canComputeBuckets()));
     }
   }
 

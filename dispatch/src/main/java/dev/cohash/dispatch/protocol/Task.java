@@ -1,7 +1,9 @@
 package dev.cohash.dispatch.protocol;
 
 import dev.cohash.common.codec.Ignorable;
+import dev.cohash.rpc.load.WriteJob;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One fragment of one query, as every node receives it.
@@ -11,6 +13,7 @@ import java.time.Duration;
  * @param isReplicatedOnly whether the fragment reads only replicated tables. It is then requested
  *     as partition 0, of which every node is a replica.
  * @param profilesOperators whether the reports have the totals of each operator, which slows them
+ * @param write null unless the task is a write, whose steps are whole partitions
  */
 public record Task(
     long id,
@@ -19,7 +22,8 @@ public record Task(
     long replicatedContentId,
     boolean isReplicatedOnly,
     SchedulingPolicy policy,
-    @Ignorable boolean profilesOperators) {
+    @Ignorable boolean profilesOperators,
+    @Nullable WriteJob write) {
   private static final int BYTES_PER_MILLISECOND = 50_000;
 
   public Task(
@@ -29,7 +33,15 @@ public record Task(
       long replicatedContentId,
       boolean isReplicatedOnly,
       SchedulingPolicy policy) {
-    this(id, fragment, loadVersion, replicatedContentId, isReplicatedOnly, policy, false);
+    this(id, fragment, loadVersion, replicatedContentId, isReplicatedOnly, policy, false, null);
+  }
+
+  /**
+   * A write has no sample to fall back on, and a duplicate of its work makes the commit copy all
+   * deltas. So it waits for seconds where a query would fail over or hedge.
+   */
+  public boolean isWrite() {
+    return write != null;
   }
 
   public Task removeFragment() {
@@ -40,7 +52,8 @@ public record Task(
         replicatedContentId,
         isReplicatedOnly,
         policy,
-        profilesOperators);
+        profilesOperators,
+        write);
   }
 
   /** Returns how long a healthy peer may be silent while it receives and decodes the fragment. */

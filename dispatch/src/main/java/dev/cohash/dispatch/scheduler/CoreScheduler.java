@@ -33,6 +33,9 @@ public final class CoreScheduler {
   /** A job without a checkpoint for this time is stalled. */
   private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A write also syncs files and checks keys, which pass no checkpoint. */
+  private static final long WRITE_STALL_NANOS = 10 * STALL_NANOS;
+
   /** A user or a job may deviate from an equal share by all cores for this time. */
   private static final long BURST_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -63,6 +66,11 @@ public final class CoreScheduler {
 
   public Job createJob(SchedulingPolicy policy, RoundBudget budget) {
     return new Job(policy, budget, createShare(), coreCount, pool);
+  }
+
+  /** Makes {@code job}, which has no queue yet, yield to queries within its fair share. */
+  public synchronized void markWrite(Job job) {
+    job.markWrite();
   }
 
   /** Returns a new account for the executions of {@code job}, which the caller closes. */
@@ -120,10 +128,11 @@ public final class CoreScheduler {
   /** Returns whether {@code job} has workers, none of which waits for a core or makes progress. */
   public synchronized boolean isStalled(Job job) {
     long nowNanos = eventLoop.getTimeNanos();
+    long stallNanos = job.isWrite ? WRITE_STALL_NANOS : STALL_NANOS;
     return !job.workers.isEmpty()
         && job.workers.stream()
             .allMatch(
-                worker -> !worker.isParked() && nowNanos - worker.checkpointNanos > STALL_NANOS);
+                worker -> !worker.isParked() && nowNanos - worker.checkpointNanos > stallNanos);
   }
 
   /** See {@link Job#getOverrunningPartitions}. */

@@ -53,6 +53,9 @@ public final class Job {
   /** Results below the pool's capacity divided by this did not cause a shortage of memory. */
   private static final int SMALL_RESULT_DIVISOR = 64;
 
+  /** A write has at most one worker for this much of the pool, since key checks charge nothing. */
+  private static final long POOL_BYTES_PER_WRITER = 96 << 20;
+
   final SchedulingPolicy policy;
   final List<StepQueue> queues = new ArrayList<>();
   final List<Worker> workers = new ArrayList<>();
@@ -69,6 +72,7 @@ public final class Job {
   MemoryAccount memory;
 
   private int maxWorkerCount = Integer.MAX_VALUE;
+  boolean isWrite;
   boolean hasHadSeveralWorkers;
   private boolean hasExhaustedMemory;
 
@@ -91,6 +95,12 @@ public final class Job {
     this.budget = budget;
     this.share = share;
     this.coreCount = coreCount;
+  }
+
+  void markWrite() {
+    isWrite = true;
+    maxWorkerCount =
+        Math.clamp(memory.getPool().getCapacityBytes() / POOL_BYTES_PER_WRITER, 1, coreCount);
   }
 
   /** Returns the started partitions whose own rows may be why their queues have not completed. */
@@ -273,14 +283,14 @@ public final class Job {
     int neededCount = countQueuedSteps() - (int) ((1 - policy.goal().usefulShare()) * stepCount);
     boolean lacksUsefulShare = neededCount > 0 || policy.goal().usefulShare() == 1;
     int targetCount = lacksUsefulShare ? neededCount : countQueuedSteps();
-    if (finishedCount > 0 && canFinish(targetCount, nowNanos)) {
+    if (!isWrite && finishedCount > 0 && canFinish(targetCount, nowNanos)) {
       long ageNanos = Math.min(nowNanos - budget.startNanos(), MAX_AGE_NANOS);
       return new Priority(
           lacksUsefulShare ? Phase.NARROWING : Phase.COMPLETING,
           userStatus,
           2 * predictRemainingNanos(targetCount) - ageNanos);
     }
-    Phase phase = policy.goal().requiresExact() ? Phase.INFEASIBLE : Phase.REFINING;
+    Phase phase = policy.goal().requiresExact() ? Phase.BACKGROUND : Phase.REFINING;
     return new Priority(phase, userStatus, usedNanos / QUANTUM_NANOS);
   }
 

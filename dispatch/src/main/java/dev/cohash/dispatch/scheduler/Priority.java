@@ -22,8 +22,8 @@ record Priority(Phase phase, FairShare.Status userStatus, long key)
     COMPLETING,
     /** It cannot become exact, but a larger sample narrows its intervals. */
     REFINING,
-    /** It must be exact, and is predicted to fail. */
-    INFEASIBLE,
+    /** It is a write, or must be exact and is predicted to fail. */
+    BACKGROUND,
   }
 
   private static final Comparator<Priority> ORDER =

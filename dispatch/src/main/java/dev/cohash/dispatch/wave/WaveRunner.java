@@ -22,13 +22,19 @@ public interface WaveRunner<T> {
    * Starts to answer from a sample of the groups that the last wave gathers. The result is empty if
    * they are few.
    */
-  CompletableFuture<Optional<WaveAnswer<T>>> startGroupSample();
+  default CompletableFuture<Optional<WaveAnswer<T>>> startGroupSample() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /** Returns the phase of the last wave, which has started. */
-  ExecutionPhase getPhase();
+  default ExecutionPhase getPhase() {
+    return ExecutionPhase.OTHER;
+  }
 
   /** Returns whether a smaller answer may be returned although the last wave has {@code error}. */
-  boolean isAvoidableBySample(SqlException error);
+  default boolean isAvoidableBySample(SqlException error) {
+    return false;
+  }
 
   /**
    * Returns why the last wave, which has failed with {@code error} and holds no memory, should run

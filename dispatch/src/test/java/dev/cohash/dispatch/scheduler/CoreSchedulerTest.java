@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node with four cores, in simulated time. */
 class CoreSchedulerTest {
@@ -157,6 +159,22 @@ class CoreSchedulerTest {
     Scan scan = startScan(Goal.ESTIMATE, Integer.MAX_VALUE);
     simulation.runFor(ofMillis(1));
     assertThat(scheduler.getOverrunningPartitions(scan.job).getCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"analyst", "loader"})
+  void writesUseIdleCoresAndYieldToAQuery(String roleName) {
+    List<Scan> writes = new ArrayList<>();
+    for (int index = 0; index < CORE_COUNT; index++) {
+      writes.add(new Scan(roleName, Goal.REQUIRE_EXACT, 100, Duration.ofHours(1)));
+      scheduler.markWrite(writes.getLast().job);
+    }
+    simulation.runFor(ofSeconds(1));
+    assertThat(writes).allMatch(write -> write.usedMillis > 900);
+    Scan query = startScan(Goal.ESTIMATE, 10);
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(query.endMillis).isBetween(1_320L, 1_400L);
   }
 
   @Test

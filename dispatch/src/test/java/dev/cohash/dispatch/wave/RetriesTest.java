@@ -221,16 +221,6 @@ class RetriesTest {
     }
 
     @Override
-    public CompletableFuture<Optional<WaveAnswer<String>>> startGroupSample() {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-
-    @Override
-    public ExecutionPhase getPhase() {
-      return ExecutionPhase.OTHER;
-    }
-
-    @Override
     public boolean isAvoidableBySample(SqlException error) {
       return true;
     }

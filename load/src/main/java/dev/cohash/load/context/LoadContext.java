@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public record LoadContext(
     MetadataService metadata,
     Transport transport,
+    WriteEndpoint writes,
     NodeSuspicions nodes,
     Path spoolDirectory,
     Executor cpuExecutor,
@@ -61,6 +62,7 @@ public record LoadContext(
     return new LoadContext(
         metadata,
         transport,
+        writes,
         nodes,
         spoolDirectory,
         cpuExecutor,

@@ -6,6 +6,8 @@ import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.DeltaRange;
+import dev.cohash.rpc.load.WriteReceipt;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,6 +19,23 @@ public record StagedDeltas(
     long byteCount,
     PartitionStatistics statistics,
     List<Integer> holderNodeIds) {
+  public static StagedDeltas fromReceipt(WriteReceipt.Partition receipt) {
+    return new StagedDeltas(
+        receipt.stagingId(),
+        receipt.partitionIndex(),
+        receipt.deltaCount(),
+        receipt.byteCount(),
+        receipt.statistics(),
+        receipt.holderNodeIds());
+  }
+
+  /** Returns a range with all deltas for each element of {@code staged}. */
+  public static List<DeltaRange> listRanges(Collection<StagedDeltas> staged, LoadContext context) {
+    return staged.stream()
+        .map(deltas -> deltas.selectRange(0, deltas.deltaCount, context))
+        .toList();
+  }
+
   /** Returns these deltas with the statistics and the holders of {@code delta}. */
   public StagedDeltas applyUpdate(PartitionDelta delta) {
     return new StagedDeltas(

@@ -2,6 +2,8 @@ package dev.cohash.load.step;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import dev.cohash.common.catalog.Catalog;
@@ -15,14 +17,14 @@ import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.load.RowChange;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.load.context.LoadContext;
-import dev.cohash.load.request.WriteJobs;
+import dev.cohash.load.request.WriteRun;
 import dev.cohash.load.routing.ReadVersionCheck;
 import dev.cohash.load.staging.DeltaStager;
 import dev.cohash.load.staging.StagedDeltas;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.cluster.ClusterState;
-import dev.cohash.rpc.load.RunWriteJob;
+import dev.cohash.rpc.load.WriteReceipt;
 import dev.cohash.rpc.load.WriteTask;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,7 +89,8 @@ final class NodeStep implements BatchStep {
     stagedRevision = context.metadata().getRevision();
   }
 
-  long getStagingId(int attemptIndex) {
+  /** Any thread may call it. */
+  synchronized long getStagingId(int attemptIndex) {
     while (stagingIds.size() <= attemptIndex) {
       stagingIds.add(stagingIdSupplier.getAsLong());
     }
@@ -95,34 +98,31 @@ final class NodeStep implements BatchStep {
   }
 
   /**
-   * Returns the deltas of a job, once enough nodes have them. Its node may have reached none of its
-   * peers, and only now can the job still run elsewhere.
+   * Adds the deltas of {@code receipts} once enough nodes have them. Fails with 40001, and adds
+   * none, if that takes longer than {@code copyTimeout}.
    */
-  List<StagedDeltas> copyDeltas(long stagingId, RunWriteJob.Result result, Duration timeout) {
-    List<StagedDeltas> staged =
-        result.receipts().stream()
-            .filter(receipt -> receipt.deltaCount() > 0)
-            .map(
-                receipt ->
-                    new StagedDeltas(
-                        stagingId,
-                        receipt.partitionIndex(),
-                        receipt.deltaCount(),
-                        receipt.byteCount(),
-                        receipt.statistics(),
-                        result.holderNodeIds()))
-            .toList();
-    return result.holderNodeIds().size() > 1
-        ? staged
-        : completeCopies(context.withAvailabilityTimeout(timeout), stagingId, staged);
-  }
-
-  /** {@code staged} is what {@link #copyDeltas} returned for {@code result}. */
-  void addResult(RunWriteJob.Result result, List<StagedDeltas> staged) {
+  void addReceipts(List<WriteReceipt> receipts, Duration copyTimeout) {
+    List<StagedDeltas> staged = new ArrayList<>();
+    ListMultimap<Long, StagedDeltas> uncopied = ArrayListMultimap.create();
+    List<WriteReceipt.Partition> partitions =
+        receipts.stream().flatMap(receipt -> receipt.partitions().stream()).toList();
+    for (WriteReceipt.Partition partition : partitions) {
+      if (partition.deltaCount() > 0) {
+        (partition.holderNodeIds().size() > 1 ? staged : uncopied.get(partition.stagingId()))
+            .add(StagedDeltas.fromReceipt(partition));
+      }
+    }
+    LoadContext copyContext = context.withAvailabilityTimeout(copyTimeout);
+    uncopied
+        .asMap()
+        .forEach(
+            (stagingId, group) -> staged.addAll(completeCopies(copyContext, stagingId, group)));
     staged.forEach(partition -> deltas.put(partition.partitionIndex(), partition));
-    deletionCount += result.receipts().stream().mapToLong(RunWriteJob.Receipt::deletionCount).sum();
-    keys = keys.computeUnion(result.keys());
-    parentKeys = parentKeys.computeUnion(result.parentKeys());
+    deletionCount += partitions.stream().mapToLong(WriteReceipt.Partition::deletionCount).sum();
+    for (WriteReceipt receipt : receipts) {
+      keys = keys.computeUnion(receipt.keys());
+      parentKeys = parentKeys.computeUnion(receipt.parentKeys());
+    }
   }
 
   boolean isEmpty() {
@@ -303,24 +303,18 @@ final class NodeStep implements BatchStep {
                                 || table.primaryKey().isEmpty()
                                 || write.keys().overlapsWith(keys))
                     .toList());
-    Map<Integer, PartitionStatistics> measured = new HashMap<>();
-    new WriteJobs(
-            context,
-            state,
-            references.stream().anyMatch(reference -> reference.referencedTable().isReplicated()),
-            "the keys of table \"%s\" cannot be checked".formatted(table.name()))
-        .runJobs(
-            deltas.keySet(),
-            assignment ->
-                new DeltaJob(
-                    new WriteTask.CheckDeltas(
-                        DeltaJob.listRanges(assignment, deltas, context),
-                        table,
-                        removals == null && !hasDistinctKeys,
-                        references,
-                        conflictingKeys),
-                    receipt -> measured.put(receipt.partitionIndex(), receipt.statistics())),
-            _ -> {});
+    Map<Integer, PartitionStatistics> measured =
+        new WriteRun(
+                context,
+                state,
+                "the keys of table \"%s\" cannot be checked".formatted(table.name()))
+            .checkDeltas(
+                new WriteTask.CheckDeltas(
+                    StagedDeltas.listRanges(deltas.values(), context),
+                    table,
+                    removals == null && !hasDistinctKeys,
+                    references,
+                    conflictingKeys));
     checkRemovals(measured, state);
     return Map.copyOf(measured);
   }

@@ -4,12 +4,12 @@ import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.RowChange;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.load.request.WriteSource;
 import java.util.List;
 
 /**
  * A statement whose rows the nodes compute.
  *
- * @param fragment an encoded {@code OptimizedFragment}, which computes the rows of a partition
  * @param coordinatorRows the further rows, which belong to no partition
  * @param keyIndexes outputs on which no two rows agree; empty if none are known
  * @param limitedColumns those to which {@link dev.cohash.load.batch.ValueLengthCheck} applies
@@ -20,7 +20,7 @@ import java.util.List;
 public record NodeWrite(
     Table table,
     List<RowChange> changes,
-    byte[] fragment,
+    WriteSource source,
     Batch coordinatorRows,
     List<Integer> keyIndexes,
     List<Integer> limitedColumns,

@@ -1,6 +1,5 @@
 package dev.cohash.load.step;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -11,23 +10,20 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.SpooledChanges;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.copy.CopyParser;
-import dev.cohash.load.request.WriteJobs;
+import dev.cohash.load.request.WriteRun;
 import dev.cohash.load.spool.SpoolFile;
-import dev.cohash.load.staging.StagedDeltas;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.rpc.cluster.ClusterState;
-import dev.cohash.rpc.load.RunWriteJob;
+import dev.cohash.rpc.load.FetchRows;
+import dev.cohash.rpc.load.WriteReceipt;
 import dev.cohash.rpc.load.WriteTask;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,16 +92,7 @@ record NodeWriter(
       write
           .changes()
           .forEach(change -> spoolRows(change, change.selectRows(write.coordinatorRows()), routed));
-      WriteTask.Target target = createTarget(localKinds);
-      new WriteJobs(
-              context,
-              state,
-              true,
-              "the rows for table \"%s\" cannot be computed".formatted(write.table().name()))
-          .runJobs(
-              IntStream.range(0, state.catalog().partitionCount()).boxed().toList(),
-              assignment -> createJob(assignment, target, step, routed, rowCount),
-              progressListener);
+      runWriters(createTarget(localKinds), step, routed, rowCount);
       if (step.isEmpty()) {
         return Optional.of(new Outcome(null, routed, rowCount.sum()));
       }
@@ -154,53 +141,40 @@ record NodeWriter(
         CopyParser.MAX_FIELD_CHARS);
   }
 
-  private WriteJobs.Job createJob(
-      WriteJobs.Assignment assignment,
-      WriteTask.Target target,
-      NodeStep step,
-      SpooledChanges routed,
-      LongAdder totalRowCount) {
-    long stagingId = step.getStagingId(assignment.attemptIndex());
-    SpooledChanges returned = new SpooledChanges();
-    return new WriteJobs.Job() {
-      private List<StagedDeltas> staged = List.of();
-
-      @Override
-      public WriteTask getTask() {
-        ClusterState latest = context.metadata().getLastKnownState();
-        return new WriteTask.WriteRows(
-            write.fragment(),
-            target,
-            stagingId,
-            Maps.toMap(assignment.peerNodeIds(), nodeId -> latest.getNode(nodeId).getAddress()));
-      }
-
-      @Override
-      public void acceptPages(List<RunWriteJob.ReturnedPage> pages) {
-        CompletableFuture.runAsync(() -> spoolPages(pages, returned), context.cpuExecutor()).join();
-      }
-
-      @Override
-      public void completeCopies(RunWriteJob.Result result, Duration timeout) {
-        staged = step.copyDeltas(stagingId, result, timeout);
-      }
-
-      @Override
-      public void acceptResult(RunWriteJob.Result result, long rowCount) {
-        step.addResult(result, staged);
-        routed.addChanges(returned);
-        totalRowCount.add(rowCount);
-      }
-    };
+  /** Adds the writers' deltas to {@code step}, and the rows that they return to {@code routed}. */
+  private void runWriters(
+      WriteTask.Target target, NodeStep step, SpooledChanges routed, LongAdder rowCount) {
+    WriteRun run =
+        new WriteRun(
+            context,
+            state,
+            "the rows for table \"%s\" cannot be computed".formatted(write.table().name()));
+    var _ = step.getStagingId(0); // Opens the batch, which may be refused, before any work.
+    try (TableWriters writers =
+        new TableWriters(context, run, step::getStagingId, this::spoolPages)) {
+      run.writeRows(
+          new WriteTask.WriteRows(target),
+          write.source(),
+          writers,
+          (receipts, copyTimeout) -> {
+            step.addReceipts(receipts, copyTimeout);
+            for (WriteReceipt receipt : receipts) {
+              routed.addChanges(writers.acceptWriter(receipt));
+              rowCount.add(receipt.rowCount());
+            }
+          },
+          progressListener);
+    }
+    progressListener.accept(rowCount.sum() - write.coordinatorRows().rowCount());
   }
 
   /** Concatenates {@code pages} first, since small partitions return small ones. */
-  private void spoolPages(List<RunWriteJob.ReturnedPage> pages, SpooledChanges returned) {
-    Multimaps.index(pages, RunWriteJob.ReturnedPage::changeIndex)
+  private void spoolPages(List<FetchRows.Page> pages, SpooledChanges returned) {
+    Multimaps.index(pages, FetchRows.Page::changeIndex)
         .asMap()
         .forEach(
             (changeIndex, group) -> {
-              List<Batch> batches = group.stream().map(RunWriteJob.ReturnedPage::rows).toList();
+              List<Batch> batches = group.stream().map(FetchRows.Page::rows).toList();
               spoolRows(
                   write.changes().get(changeIndex),
                   Batch.concatenateBatches(batches.getFirst().types(), batches),

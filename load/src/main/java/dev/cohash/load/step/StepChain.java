@@ -12,7 +12,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.SpooledChanges;
 import dev.cohash.load.context.LoadContext;
-import dev.cohash.load.request.WriteJobs;
+import dev.cohash.load.request.WriteRun;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.staging.StagedDeltas;
 import dev.cohash.metadata.state.CatalogOverlay;
@@ -329,15 +329,9 @@ public final class StepChain implements AutoCloseable {
       Map<Integer, StagedDeltas> deltas =
           Maps.uniqueIndex(step.deltas(), StagedDeltas::partitionIndex);
       hasSkippedReplica |=
-          !new WriteJobs(
-                  context, base, false, "the earlier writes of the transaction cannot be read")
-              .runOnAllReplicas(
-                  deltas.keySet(),
-                  assignment ->
-                      new DeltaJob(
-                          new WriteTask.ApplyPrivately(
-                              DeltaJob.listRanges(assignment, deltas, context)),
-                          _ -> {}));
+          !new WriteRun(context, base, "the earlier writes of the transaction cannot be read")
+              .applyPrivately(
+                  new WriteTask.ApplyPrivately(StagedDeltas.listRanges(step.deltas(), context)));
       Map<Integer, PartitionEntry> privateEntries = new HashMap<>();
       deltas.forEach(
           (index, staged) -> {

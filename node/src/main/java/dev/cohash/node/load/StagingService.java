@@ -11,6 +11,7 @@ import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.load.DiscardTransfer;
 import dev.cohash.rpc.load.StageDeltas;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.storage.ReplicaStore;
@@ -86,6 +87,7 @@ public final class StagingService {
     StagingService service =
         new StagingService(nodeId, store, transport, isRegistered, cleanupExecutor);
     transport.registerBlockingHandler(StageDeltas.class, service::stagePiece);
+    transport.registerBlockingHandler(DiscardTransfer.class, service::discardTransfer);
     return service;
   }
 
@@ -96,12 +98,16 @@ public final class StagingService {
   }
 
   /** Fails unless this node is {@code intendedNodeId}, and is registered. */
-  void checkRecipient(int intendedNodeId) {
+  private void checkRecipient(int intendedNodeId) {
     if (intendedNodeId != nodeId) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "node %d received deltas for node %d".formatted(nodeId, intendedNodeId));
     }
+    checkRegistered();
+  }
+
+  void checkRegistered() {
     if (!isRegistered.getAsBoolean()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -109,9 +115,9 @@ public final class StagingService {
     }
   }
 
-  /** Deletes the unfinished file of a transfer, if there is one. Blocks. */
-  void discardTransfer(long transferId) {
-    transfers.invalidate(transferId);
+  private Acknowledgement discardTransfer(DiscardTransfer request) {
+    transfers.invalidate(request.transferId());
+    return new Acknowledgement();
   }
 
   private Acknowledgement stagePiece(StageDeltas piece) {

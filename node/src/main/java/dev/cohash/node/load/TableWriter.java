@@ -1,38 +1,38 @@
 package dev.cohash.node.load;
 
-import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.load.RowChange;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.memory.MemoryAccount;
-import dev.cohash.common.memory.QueryComputation;
-import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.engine.Engine;
-import dev.cohash.engine.ExecutionContext;
-import dev.cohash.engine.OptimizedFragment;
-import dev.cohash.engine.PreparedFragment;
+import dev.cohash.engine.column.ChunkConsumer;
+import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
-import dev.cohash.engine.operator.UnitSource;
-import dev.cohash.rpc.load.RunWriteJob;
+import dev.cohash.rpc.load.FetchRows;
+import dev.cohash.rpc.load.OpenPartition;
+import dev.cohash.rpc.load.WriteReceipt;
 import dev.cohash.rpc.load.WriteTask;
+import dev.cohash.storage.ReplicaStore;
 import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.partition.PartitionSnapshot;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link WriteTask.WriteRows}. Each worker turns one page of a fragment's rows at a time
- * into deltas, so memory does not grow with the rows. Thread-safe.
+ * The table sink of one writer. It turns one page of rows at a time into deltas, so memory does not
+ * grow with the rows. Confined to the writer's thread.
  */
 final class TableWriter implements AutoCloseable {
   /** A page ends once its arrays, which grow by doubling, have this many bytes. */
@@ -41,115 +41,125 @@ final class TableWriter implements AutoCloseable {
   /** For the copies of a page, its keys and its delta. */
   private static final long WORKER_BYTES = 3 * PAGE_BYTES;
 
-  private final WriteJob job;
+  private final Writer writer;
   private final WriteTask.Target target;
-  private final ReplicatedDeltaWriter deltas;
+  private final ReplicaStore store;
   private final MemoryAccount memory;
-  private final Supplier<PreparedFragment> fragment;
+  private final RowReturner returner;
+  private final Map<OpenPartition.Grant, ReplicatedDeltaWriter> files = new LinkedHashMap<>();
+  private final List<Supplier<WriteReceipt.Partition>> receipts = new ArrayList<>();
   private KeyRanges keys = KeyRanges.EMPTY;
   private KeyRanges parentKeys = KeyRanges.EMPTY;
+  private long totalRowCount;
 
-  /** Takes ownership of {@code deltas}. */
-  TableWriter(
-      WriteJob job,
-      WriteTask.WriteRows task,
-      PartitionSnapshot replicated,
-      ReplicatedDeltaWriter deltas) {
-    this.job = job;
-    this.deltas = deltas;
-    memory = job.openAccount();
-    target = task.target();
-    fragment =
-        Suppliers.memoize(
-            () ->
-                Engine.prepareFragment(
-                    OptimizedFragment.fromBytes(task.fragment()),
-                    replicated,
-                    ExecutionContext.createSerial(this::passCheckpoint, memory)));
-  }
-
-  RunWriteJob.Receipt writePartition(PartitionSnapshot partition) {
-    try (MemoryAccount workerMemory = memory.openChild()) {
-      workerMemory.reserveBytes(
-          Math.min(WORKER_BYTES, memory.getPool().getCapacityBytes() / 4), job::checkNotFailed);
-      return QueryComputation.runComputation(
-          memory, () -> new PartitionWriter(partition, workerMemory).writeRows());
-    }
+  TableWriter(Writer writer, WriteTask.Target target, ReplicaStore store) {
+    this.writer = writer;
+    this.target = target;
+    this.store = store;
+    memory = writer.context().memory().openChild();
+    returner = new RowReturner(writer, memory);
   }
 
   /**
-   * Makes the deltas of {@code receipts} durable on this node, {@code nodeId}, and on its peers.
+   * Writes the rows of {@code producer}, which must be all that the write has for the partition.
    */
-  synchronized RunWriteJob.Result finishJob(int nodeId, List<RunWriteJob.Receipt> receipts) {
-    List<Integer> holderNodeIds =
-        Stream.concat(Stream.of(nodeId), deltas.finishStaging().stream()).toList();
-    return new RunWriteJob.Result(receipts, holderNodeIds, keys, parentKeys);
+  void writePartition(
+      PartitionSnapshot partition, List<DataType> types, Consumer<ChunkConsumer> producer) {
+    if (receipts.isEmpty()) {
+      memory.reserveBytes(
+          Math.min(WORKER_BYTES, memory.getPool().getCapacityBytes() / 4),
+          writer::checkCancellation);
+    }
+    PartitionWriter rows = new PartitionWriter(partition, types);
+    producer.accept(rows);
+    rows.finishPage();
+    receipts.add(rows.createReceipt());
+  }
+
+  /** Returns once the deltas are durable, and the coordinator has the other rows. */
+  WriteReceipt finishWriter() {
+    returner.finishPages();
+    files.values().forEach(ReplicatedDeltaWriter::finishStaging);
+    return new WriteReceipt(
+        writer.nodeId(),
+        writer.id(),
+        totalRowCount,
+        receipts.stream().map(Supplier::get).toList(),
+        keys,
+        parentKeys);
   }
 
   @Override
   public void close() {
     memory.close();
-    deltas.close();
+    returner.close();
+    files.values().forEach(ReplicatedDeltaWriter::close);
   }
 
-  /** Waits for the worker's turn, and returns whether the job has failed. */
-  private boolean passCheckpoint() {
-    WriterScheduler.awaitTurn(job);
-    return job.hasFailed();
-  }
-
-  private synchronized void addKeys(KeyRanges addedKeys, KeyRanges addedParentKeys) {
+  private void addKeys(KeyRanges addedKeys, KeyRanges addedParentKeys) {
     keys = keys.computeUnion(addedKeys);
     parentKeys = parentKeys.computeUnion(addedParentKeys);
   }
 
-  private final class PartitionWriter {
+  private final class PartitionWriter implements ChunkConsumer {
     private final Table table = target.getTable();
-    private final PartitionSnapshot partition;
-    private final MemoryAccount workerMemory;
+    private final int partitionIndex;
+    private final List<DataType> types;
     private final RowPlacer placer;
     private final DeltaEncoder encoder;
-    private final List<DataType> types =
-        fragment.get().getOutputs().stream().map(Variable::type).toList();
-    private RunWriteJob.Receipt receipt;
+
+    /** Null before the first delta. */
+    private @Nullable ReplicatedDeltaWriter file;
+
+    private long rowCount;
+    private int deltaCount;
+    private long byteCount;
+    private long deletionCount;
+    private PartitionStatistics statistics = PartitionStatistics.EMPTY;
     private MemoryAccount pageMemory;
     private RowAppender page;
 
-    PartitionWriter(PartitionSnapshot partition, MemoryAccount workerMemory) {
-      this.partition = partition;
-      this.workerMemory = workerMemory;
+    PartitionWriter(PartitionSnapshot partition, List<DataType> types) {
+      this.types = types;
+      partitionIndex = partition.getPartitionIndex();
       placer = new RowPlacer(target, partition);
       Batch splitRows = target.splitRows();
       encoder =
           new DeltaEncoder(
               new Catalog(target.partitionCount(), target.lineage().reversed(), List.of()),
               splitRows == null ? Map.of() : Map.of(target.lineage().getLast().id(), splitRows));
-      receipt =
-          RunWriteJob.Receipt.createEmpty(partition.getPartitionIndex(), PartitionStatistics.EMPTY);
       beginPage();
     }
 
-    RunWriteJob.Receipt writeRows() {
-      fragment
-          .get()
-          .streamRows(
-              UnitSource.readWholePartitions(List.of(partition)),
-              (columns, rowCount) -> {
-                page.appendRows(columns, rowCount);
-                if (pageMemory.getReservedBytes() >= PAGE_BYTES) {
-                  finishPage();
-                  beginPage();
-                }
-              });
-      finishPage();
-      return receipt;
+    @Override
+    public void consumeChunk(ColumnSource columns, int chunkRowCount) {
+      page.appendRows(columns, chunkRowCount);
+      if (pageMemory.getReservedBytes() >= PAGE_BYTES) {
+        finishPage();
+        beginPage();
+      }
     }
 
-    /** Allocates new arrays, since those of the last page may be queued for the coordinator. */
+    /** The result waits for the peers, and keeps none of the buffers of this object. */
+    Supplier<WriteReceipt.Partition> createReceipt() {
+      ReplicatedDeltaWriter staged = file;
+      WriteReceipt.Partition receipt =
+          new WriteReceipt.Partition(
+              partitionIndex,
+              staged == null ? 0 : staged.getStagingId(),
+              deltaCount,
+              byteCount,
+              deletionCount,
+              statistics,
+              List.of());
+      return () -> staged == null ? receipt : receipt.replaceHolders(staged.awaitHolderIds());
+    }
+
+    /** Allocates new arrays, since those of the last page may be offered to the coordinator. */
     private void beginPage() {
-      pageMemory = workerMemory.openChild();
+      pageMemory = memory.openChild();
       page =
-          new RowAppender(types, new ExecutionLimits(TableWriter.this::passCheckpoint, pageMemory));
+          new RowAppender(types, new ExecutionLimits(writer.context().cancellation(), pageMemory));
     }
 
     private void finishPage() {
@@ -166,11 +176,27 @@ final class TableWriter implements AutoCloseable {
         }
         selection.flip(0, rows.rowCount());
         if (!selection.isEmpty()) {
-          job.returnPage(new RunWriteJob.ReturnedPage(changeIndex, selectRows(rows, selection)));
+          returner.returnPage(new FetchRows.Page(changeIndex, selectRows(rows, selection)));
         }
       }
-      job.addRows(result.rowCount());
+      if (result.rowCount() > 0) {
+        rowCount += result.rowCount();
+        totalRowCount += result.rowCount();
+        writer.reportProgress(partitionIndex, rowCount);
+      }
       pageMemory.close();
+    }
+
+    private ReplicatedDeltaWriter openFile() {
+      if (file == null) {
+        OpenPartition request =
+            new OpenPartition(writer.job().id(), writer.nodeId(), writer.id(), partitionIndex);
+        file =
+            files.computeIfAbsent(
+                writer.awaitResult(writer.askCoordinator(request)),
+                grant -> new ReplicatedDeltaWriter(writer, grant, store));
+      }
+      return file;
     }
 
     private void stageRows(RowChange.Kind kind, Batch rows) {
@@ -183,14 +209,11 @@ final class TableWriter implements AutoCloseable {
                   rowsByTableId,
                   kind == RowChange.Kind.UPSERT ? Set.of(table.id()) : Set.of(),
                   Map.of());
-      deltas.appendDelta(receipt.partitionIndex(), delta.bytes());
-      receipt =
-          new RunWriteJob.Receipt(
-              receipt.partitionIndex(),
-              receipt.deltaCount() + 1,
-              receipt.byteCount() + delta.bytes().length,
-              receipt.deletionCount() + (isDeletion ? rows.rowCount() : 0),
-              receipt.statistics().merge(delta.statistics()));
+      openFile().appendDelta(partitionIndex, delta.bytes());
+      deltaCount++;
+      byteCount += delta.bytes().length;
+      deletionCount += isDeletion ? rows.rowCount() : 0;
+      statistics = statistics.merge(delta.statistics());
       addKeys(
           table.primaryKey().isEmpty()
               ? KeyRanges.EMPTY

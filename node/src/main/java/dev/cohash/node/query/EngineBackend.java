@@ -37,6 +37,9 @@ import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.engine.profile.OperatorProfile;
 import dev.cohash.engine.profile.OperatorProfiler;
 import dev.cohash.engine.slice.EncodedRows;
+import dev.cohash.node.load.WriteService;
+import dev.cohash.rpc.Receipts;
+import dev.cohash.rpc.load.WriteReceipt;
 import dev.cohash.storage.ReplicaStore;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.spill.SpillSpace;
@@ -87,6 +90,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   private final ReplicaStore store;
   private final @Nullable ExchangeEndpoint exchanges;
+  private final @Nullable WriteService writes;
   private final LongFunction<CompletableFuture<?>> versionWaiter;
   private final int coreCount = Runtime.getRuntime().availableProcessors();
 
@@ -107,15 +111,17 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           .weakValues()
           .build(CacheLoader.from(task -> OptimizedFragment.fromBytes(task.fragment())));
 
-  /** Creates a backend that has no exchanges. */
+  /** Creates a backend that has no sinks. */
   public EngineBackend(ReplicaStore store, LongFunction<CompletableFuture<?>> versionWaiter) {
-    this(store, versionWaiter, null);
+    this(store, versionWaiter, null, null);
   }
 
   public EngineBackend(
       ReplicaStore store,
       LongFunction<CompletableFuture<?>> versionWaiter,
-      @Nullable ExchangeEndpoint exchanges) {
+      @Nullable ExchangeEndpoint exchanges,
+      @Nullable WriteService writes) {
+    this.writes = writes;
     this.exchanges = exchanges;
     this.store = store;
     this.versionWaiter = versionWaiter;
@@ -154,11 +160,15 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
         task.policy().user(),
         memory -> {
           new ExecutionLimits(cancellation, memory).reserveBytes(byteCount);
+          List<Batch> inputs = results.stream().map(Batch::fromBytes).toList();
+          if (task.isWrite()) {
+            return Batch.concatenateBatches(inputs.getFirst().types(), inputs).toPackedBytes();
+          }
           OptimizedFragment fragment = decodeFragment(task);
           Batch merged =
               Engine.combineResults(
                   fragment.decodeMergeFragment(),
-                  results.stream().map(Batch::fromBytes).toList(),
+                  inputs,
                   ExecutionContext.createSerial(cancellation, memory));
           return SplitBatches.encodeRows(merged, fragment.rangeKeyIndexes());
         },
@@ -322,6 +332,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     private final Supplier<OptimizedFragment> fragment;
     private final Supplier<PreparedFragment> prepared;
     private final Supplier<PreparedFragment> deferred;
+    private final WriteService.@Nullable PreparedWrite write;
 
     EngineTask(Task task, PartitionSnapshot replicated, ExecutionContext context) {
       this.context = context;
@@ -337,27 +348,38 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
                       .deferAggregation()
                       .map(rows -> Engine.prepareFragment(rows, replicated, context))
                       .orElseGet(prepared));
+      write =
+          task.write() == null
+              ? null
+              : requireNonNull(writes).prepareWrite(task.write(), replicated, prepared, context);
     }
 
     @Override
     public CompletableFuture<byte[]> executeSteps(Worker worker, Map<Integer, Replica> replicas) {
-      Supplier<PreparedFragment> plan =
-          replicas.size() <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared;
       ScheduledUnitSource source =
           new ScheduledUnitSource(
               worker, partitionIndex -> getSnapshot(requireNonNull(replicas.get(partitionIndex))));
+      Supplier<byte[]> execution =
+          write == null ? () -> computeRows(source, replicas.size()) : () -> runWriter(source);
       return submitComputation(
           memory,
           () ->
-              SplitBatches.encodeRows(
-                  ScopedValue.where(CURRENT_WORKER, worker)
-                      .call(
-                          () ->
-                              worker
-                                  .getWorkCounter()
-                                  .runCounted(() -> executePlan(plan.get(), source))),
-                  fragment.get().rangeKeyIndexes()),
+              ScopedValue.where(CURRENT_WORKER, worker)
+                  .call(() -> worker.getWorkCounter().runCounted(execution)),
           workers);
+    }
+
+    private byte[] computeRows(UnitSource source, int partitionCount) {
+      Supplier<PreparedFragment> plan =
+          partitionCount <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared;
+      return SplitBatches.encodeRows(
+          executePlan(plan.get(), source), fragment.get().rangeKeyIndexes());
+    }
+
+    private byte[] runWriter(UnitSource source) {
+      WriteReceipt receipt =
+          store.readSnapshots(() -> requireNonNull(write).runWriter(source::nextUnit));
+      return Receipts.encodeReceipt(receipt, WriteReceipt.class).toPackedBytes();
     }
 
     @Override

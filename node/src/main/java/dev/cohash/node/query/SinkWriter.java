@@ -1,6 +1,5 @@
 package dev.cohash.node.query;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
@@ -17,16 +16,11 @@ import dev.cohash.engine.partition.Partitioner;
 import dev.cohash.engine.partition.RangePartitioner;
 import dev.cohash.engine.slice.SliceBuffer;
 import dev.cohash.rpc.Futures;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 
 /** Writes the rows of one execution to an exchange, and blocks while its streams lack credit. */
 final class SinkWriter implements ResultWriter {
-  /** Long enough that the scheduler reassigns the core, and too short to count as a stall. */
-  private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(200);
-
   private final ExchangeWriter writer;
   private final List<DataType> types;
   private final List<Integer> keyIndexes;
@@ -83,11 +77,6 @@ final class SinkWriter implements ResultWriter {
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {
-    CountDownLatch completion = new CountDownLatch(1);
-    var _ = future.whenComplete((_, _) -> completion.countDown());
-    while (!Uninterruptibles.awaitUninterruptibly(completion, CHECKPOINT_INTERVAL)) {
-      limits.checkCancellation();
-    }
-    return Futures.awaitResult(future);
+    return Futures.awaitResult(future, limits::checkCancellation);
   }
 }

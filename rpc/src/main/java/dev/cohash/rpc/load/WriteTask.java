@@ -5,23 +5,16 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictingKeys;
 import dev.cohash.common.load.RowChange;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.rpc.Address;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link RunWriteJob} does in each of its partitions. */
+/** What a {@link WriteJob} does in each of its partitions. */
 public sealed interface WriteTask {
   /**
-   * Runs a fragment, and stages as deltas the rows that belong in the partition that computed them.
-   * It returns the others.
-   *
-   * @param stagingId under which no other job may write one of the same partitions, because two
-   *     runs of a fragment need not produce the same bytes
-   * @param peers by node id, the other replicas, which are sent the deltas while they respond
+   * The table sink. It stages as deltas the rows of the task's fragment that belong in the
+   * partition which computed them, and returns the others.
    */
-  record WriteRows(byte[] fragment, Target target, long stagingId, Map<Integer, Address> peers)
-      implements WriteTask {}
+  record WriteRows(Target target) implements WriteTask {}
 
   /**
    * The table that a fragment writes.
@@ -63,7 +56,8 @@ public sealed interface WriteTask {
 
   /**
    * Creates the versions that include {@code deltas}, which are as in {@link CheckDeltas}. See
-   * {@link dev.cohash.common.manifest.PartitionEntry#computePrivateContentId}.
+   * {@link dev.cohash.common.manifest.PartitionEntry#computePrivateContentId}. Every writer applies
+   * those of the replicated tables, which are no step, and skips a partition that has none.
    */
   record ApplyPrivately(List<DeltaRange> deltas) implements WriteTask {}
 }

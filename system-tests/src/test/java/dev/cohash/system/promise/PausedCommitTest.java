@@ -11,6 +11,8 @@ import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.dispatch.coordinator.HealthMonitor;
+import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.dispatch.protocol.WarmUpRequest;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadService;
@@ -62,7 +64,12 @@ class PausedCommitTest {
                     MetadataConfig.DEFAULT_REPAIR_GRACE_PERIOD),
                 transport);
         LoadService loader =
-            new LoadService(metadata, transport, _ -> true, directory.resolve("spool"))) {
+            new LoadService(
+                metadata,
+                transport,
+                new QueryDispatcher(transport, new HealthMonitor(transport)),
+                _ -> true,
+                directory.resolve("spool"))) {
       // A node registers when its warm-up has ended, which an empty workload makes it do at once.
       transport.registerBlockingHandler(
           WarmUpRequest.class,
