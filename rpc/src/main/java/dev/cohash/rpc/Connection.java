@@ -6,6 +6,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One TCP connection with a bounded write queue. It closes when the peer has sent nothing for
  * {@link #MAX_SILENT_CHECK_COUNT} checks after a write. That releases the queue of a paused peer,
- * and avoids TCP's retransmission backoff after a network partition heals.
+ * and avoids TCP's retransmission backoff after a network partition heals. An idle connection
+ * carries heartbeats, since a firewall forgets a silent one without telling either end.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** The peer's listening address, and the kind of traffic. */
@@ -29,6 +32,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(3);
   private static final int MAX_SILENT_CHECK_COUNT = 5;
+
+  /** Far below the idle timeouts of firewalls. It is 600 frames a second on 6,000 connections. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(10);
 
   private final Channel channel;
   private final BiConsumer<Connection, Frame> receiver;
@@ -52,7 +58,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     channel
         .pipeline()
         .addLast(
-            new ReadObserver(), new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, 4, 0, 4), this);
+            new IdleStateHandler(0, 0, MAX_IDLE_TIME.toMillis(), TimeUnit.MILLISECONDS),
+            new ReadObserver(),
+            new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, 4, 0, 4),
+            this);
   }
 
   Channel getChannel() {
@@ -179,9 +188,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (frame.kind() == Frame.Kind.RETIRE) {
       isRetiredByPeer = true;
       closeIfUnused();
-    } else if (frame.kind() != Frame.Kind.KEEPALIVE) {
+    } else if (frame.kind() != Frame.Kind.KEEPALIVE && frame.kind() != Frame.Kind.HEARTBEAT) {
       receiver.accept(this, frame);
     }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && route != null) {
+      writeFrame(Frame.HEARTBEAT);
+    }
+    context.fireUserEventTriggered(event);
   }
 
   @Override

@@ -35,6 +35,10 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
     ERROR,
     /** The sender has replaced the connection, and awaits no response on it. */
     RETIRE,
+    /**
+     * Keeps an idle connection in the tables of firewalls, and detects one that they have dropped.
+     */
+    HEARTBEAT,
   }
 
   /** The payload of a {@code HELLO}: the address at which the client accepts connections. */
@@ -45,6 +49,9 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
 
   /** Has a payload, so that a live peer answers it with a keepalive. */
   static final Frame RETIRE = new Frame(Kind.RETIRE, 0, 0, new byte[1]);
+
+  /** Has a payload, like {@link #RETIRE}. */
+  static final Frame HEARTBEAT = new Frame(Kind.HEARTBEAT, 0, 0, new byte[1]);
 
   /** Up to one TLS record, a copy costs less than a composite buffer. */
   private static final int MAX_COPIED_BYTES = 16_000;
