@@ -279,16 +279,12 @@ public final class NettyTransport implements Transport {
       Hello hello = new Hello(localAddress, route.isBulk());
       connection.writeFrame(Frame.encodeFrame(Kind.HELLO, PROTOCOL_VERSION, hello));
       connections.put(route, connection);
-      // Resolving a host name blocks, so it stays off the event loop.
       ChannelPromise connected =
           channel.newPromise().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-      Address address = route.destination();
-      Thread.startVirtualThread(
-          () -> {
-            InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-            // The event loop discards the task if the transport has closed meanwhile.
-            eventLoop.execute(() -> channel.connect(resolved, connected));
-          });
+      // The event loop discards the task if the transport has closed meanwhile.
+      HostResolver.SYSTEM
+          .resolveAddress(route.destination())
+          .thenAcceptAsync(resolved -> channel.connect(resolved, connected), eventLoop);
       return connection;
     }
   }
