@@ -8,6 +8,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
+import java.util.function.LongSupplier;
 
 /**
  * Implements {@code cohash.max_error}: answers from as few partitions as a precision needs. A pilot
@@ -16,8 +17,10 @@ import dev.cohash.estimation.AnswerMode;
  *
  * @param maxError the largest acceptable half-width of an interval, relative to its estimate
  * @param maxPercent the largest sample to request
+ * @param clock returns the time in nanoseconds
  */
-public record ErrorTarget(double maxError, double maxPercent, int partitionCount) {
+public record ErrorTarget(
+    double maxError, double maxPercent, int partitionCount, LongSupplier clock) {
   private static final double PILOT_PERCENT = 2.5;
 
   /** Fewer partitions predict the width too poorly. */
@@ -49,7 +52,8 @@ public record ErrorTarget(double maxError, double maxPercent, int partitionCount
                 ? runner.runSample(maxPercent, deadlineNanos)
                 : runner.runSample(
                     percent,
-                    QueryBudget.fromDeadline(deadlineNanos).getRunEndNanos(remainingRunCount));
+                    new QueryBudget(clock.getAsLong(), deadlineNanos)
+                        .getRunEndNanos(remainingRunCount));
         best = best == null || answer.relativeError() <= best.relativeError() ? answer : best;
         if (isLast || answer.relativeError() <= maxError) {
           return best;

@@ -322,8 +322,9 @@ public final class QueryExecutor {
         QueryThreads.forkTask(() -> createAnswer(stage, rounds, hasHardBounds))
             .completeOnTimeout(
                 createBuilder().createEmptyAnswer(label, statistics),
-                QueryBudget.fromDeadline(environment.deadlineNanos()).getExtendedEndNanos()
-                    - System.nanoTime(),
+                new QueryBudget(environment.runner().getTimeNanos(), environment.deadlineNanos())
+                        .getExtendedEndNanos()
+                    - environment.runner().getTimeNanos(),
                 TimeUnit.NANOSECONDS));
   }
 

@@ -147,10 +147,10 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   }
 
   /** Returns whether {@code query} has ended by {@code timeNanos}. */
-  private static boolean awaitEnd(ScheduledQuery<Answer> query, long timeNanos) {
+  private boolean awaitEnd(ScheduledQuery<Answer> query, long timeNanos) {
     try {
       Uninterruptibles.getUninterruptibly(
-          query.getResult(), timeNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+          query.getResult(), timeNanos - dispatcher.getTimeNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException | ExecutionException _) {
       // The caller reads the result.
     }
@@ -237,7 +237,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
         demand.budget());
     if (hasStartedFirstWave && !attempt.getAnswer().isDone()) {
       // The statistics would starve the first wave, which is the query's only certain answer.
-      long remainingNanos = demand.budget().getHalfTimeNanos() - System.nanoTime();
+      long remainingNanos = demand.budget().getHalfTimeNanos() - dispatcher.getTimeNanos();
       var _ = Uninterruptibles.awaitUninterruptibly(firstWaveEnd, Duration.ofNanos(remainingNanos));
     }
     return Optional.ofNullable(attempt.getAnswer().getNow(null));
@@ -267,7 +267,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
 
   /** Exchanges have no partial result, and could starve the first wave until a short deadline. */
   private void awaitFirstWave() {
-    long remainingNanos = demand.budget().deadlineNanos() - System.nanoTime();
+    long remainingNanos = demand.budget().deadlineNanos() - dispatcher.getTimeNanos();
     if (!demand.requiresExact() && remainingNanos < MIN_TIME_FOR_CONCURRENT_WAVES.toNanos()) {
       exchangeRequest.complete(null);
       var _ = Uninterruptibles.awaitUninterruptibly(firstWaveEnd, Duration.ofNanos(remainingNanos));

@@ -61,11 +61,11 @@ final class ErrorTargetTest {
   }
 
   private Answer runQuery(double maxError, AnswerMode mode, double maxPercentInTime) {
-    return new ErrorTarget(maxError, 100, 4000)
+    return new ErrorTarget(maxError, 100, 4000, () -> 0)
         .runQuery(
             PLAN,
             mode,
-            System.nanoTime() + TimeUnit.HOURS.toNanos(1),
+            TimeUnit.HOURS.toNanos(1),
             (percent, _) -> {
               requestedPercents.add(percent);
               if (percent > maxPercentInTime) {

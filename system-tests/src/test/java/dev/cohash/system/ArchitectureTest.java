@@ -58,6 +58,16 @@ class ArchitectureTest {
   }
 
   @Test
+  void dispatchAndExecutionReadOnlyTheInjectedClock() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.cohash.dispatch..", "dev.cohash.execution..")
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .check(CLASSES);
+  }
+
+  @Test
   void releaseUsesNoBenchmarkOrSimulation() {
     noClasses()
         .that()

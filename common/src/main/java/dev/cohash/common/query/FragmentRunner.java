@@ -10,10 +10,15 @@ import java.util.concurrent.CompletableFuture;
 public interface FragmentRunner {
   /**
    * Runs {@code fragment}, and completes when nothing more can arrive or at {@code deadlineNanos},
-   * a {@link System#nanoTime} value. Missing partitions are not a failure; an error in the query,
+   * a value of {@link #getTimeNanos}. Missing partitions are not a failure; an error in the query,
    * such as a division by zero, completes the future with a {@code SqlException}.
    */
   CompletableFuture<FragmentResult> runFragment(Fragment fragment, long deadlineNanos);
+
+  /** Returns the time by the only clock that an execution of the query reads. */
+  default long getTimeNanos() {
+    return System.nanoTime();
+  }
 
   /**
    * Names, before the first fragment runs, partitions that a sample should include beside the

@@ -13,11 +13,6 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
 
   private static final long MAX_SHORT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Returns the time from now until {@code deadlineNanos}. */
-  public static QueryBudget fromDeadline(long deadlineNanos) {
-    return new QueryBudget(System.nanoTime(), deadlineNanos);
-  }
-
   public long getTimeoutNanos() {
     return deadlineNanos - startNanos;
   }

@@ -602,7 +602,8 @@ public final class QueryRunner {
         : new ErrorTarget(
                 maxError.getAsDouble(),
                 settings.getSamplePercent(),
-                read.state().catalog().partitionCount())
+                read.state().catalog().partitionCount(),
+                dispatcher::getTimeNanos)
             .runQuery(plan, mode, deadlineNanos, runner);
   }
 
@@ -679,7 +680,7 @@ public final class QueryRunner {
             user,
             samplePercent / 100,
             !QueryExecutor.allowsApproximation(plan, mode),
-            QueryBudget.fromDeadline(deadlineNanos),
+            new QueryBudget(dispatcher.getTimeNanos(), deadlineNanos),
             profile);
     long scannedRowCount =
         demand.requiresExact() && plan.readsUserTable()

@@ -369,6 +369,11 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   }
 
   @Override
+  public long getTimeNanos() {
+    return eventLoop.getTimeNanos();
+  }
+
+  @Override
   public void preferPartitions(BitSet partitions) {
     eventLoop.execute(() -> rounds.setPreferredPartitions(partitions));
   }

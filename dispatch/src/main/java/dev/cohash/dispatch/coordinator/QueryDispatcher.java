@@ -66,6 +66,11 @@ public final class QueryDispatcher {
     scheduler = new WaveScheduler(transport.getEventLoop(), coreCount, coldQueryCount);
   }
 
+  /** Returns the time by the clock of all deadlines. */
+  public long getTimeNanos() {
+    return requester.getTransport().getEventLoop().getTimeNanos();
+  }
+
   /** Returns the queue that decides when a query may open a wave. */
   public WaveScheduler getScheduler() {
     return scheduler;

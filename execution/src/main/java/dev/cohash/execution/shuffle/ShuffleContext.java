@@ -48,8 +48,12 @@ public record ShuffleContext(
     return awaitResult(runner.runFragment(fragment.toPilot(), getPilotEndNanos()));
   }
 
+  long getTimeNanos() {
+    return runner.getTimeNanos();
+  }
+
   long getPilotEndNanos() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = getTimeNanos();
     return nowNanos + (deadlineNanos - nowNanos) / PILOT_TIME_DIVISOR;
   }
 

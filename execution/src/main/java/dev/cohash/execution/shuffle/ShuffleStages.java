@@ -216,9 +216,9 @@ final class ShuffleStages implements ShuffleBackend {
   /** Starts {@code part} in all partitions, or if it reads none, on one node. */
   private Supplier<List<Batch>> startProducer(Part part, @Nullable ExchangeSink sink) {
     Fragment fragment = createFragment(part, sink).getFragment();
-    long startNanos = System.nanoTime();
+    long startNanos = context.getTimeNanos();
     CompletableFuture<FragmentResult> scan = shuffle.runProducer(fragment, context.deadlineNanos());
-    CompletableFuture<Long> endNanos = scan.thenApply(_ -> System.nanoTime());
+    CompletableFuture<Long> endNanos = scan.thenApply(_ -> context.getTimeNanos());
     return () -> {
       Duration elapsedTime = Duration.ofNanos(awaitStep("scan", endNanos) - startNanos);
       FragmentResult result = scan.join();
@@ -240,13 +240,13 @@ final class ShuffleStages implements ShuffleBackend {
 
   private List<Batch> consumeRanges(PartFragment fragment, List<Integer> rangeIndexes) {
     List<Long> inputIds = commitInputs(fragment);
-    long startNanos = System.nanoTime();
+    long startNanos = context.getTimeNanos();
     List<Batch> results =
         awaitStep("ranges", shuffle.consumeRanges(rangeIndexes, fragment::getFragment, inputIds));
     recordRound(
         false,
         new FragmentResult(List.of(), List.of(), Map.of(), rangeIndexes.size(), 0),
-        Duration.ofNanos(System.nanoTime() - startNanos),
+        Duration.ofNanos(context.getTimeNanos() - startNanos),
         fragment.getFragment().sink() == null ? countRows(results) : 0);
     return results;
   }
@@ -255,7 +255,7 @@ final class ShuffleStages implements ShuffleBackend {
     Stopwatch stopwatch = Stopwatch.createStarted();
     try {
       return awaitResult(
-          step.orTimeout(context.deadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
+          step.orTimeout(context.deadlineNanos() - context.getTimeNanos(), TimeUnit.NANOSECONDS)
               .exceptionallyCompose(
                   error ->
                       CompletableFuture.failedFuture(

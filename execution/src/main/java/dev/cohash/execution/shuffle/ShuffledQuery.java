@@ -120,7 +120,9 @@ public final class ShuffledQuery {
     // Without a sample to answer from, a timeout is a more useful error than a size limit.
     Duration remainingTime =
         Duration.ofNanos(
-            context.requiresExact() ? Long.MAX_VALUE : context.deadlineNanos() - System.nanoTime());
+            context.requiresExact()
+                ? Long.MAX_VALUE
+                : context.deadlineNanos() - context.getTimeNanos());
     double rowCount = plan.estimateMaxRowCount();
     if (plan.costs().isExcessive(rowCount, remainingTime)) {
       return Optional.empty();
@@ -176,7 +178,7 @@ public final class ShuffledQuery {
       try {
         return Optional.of(runAttempt(plan, endNanos));
       } catch (ResultLostException loss) {
-        if (endNanos - System.nanoTime() < delay.toNanos()) {
+        if (endNanos - context.getTimeNanos() < delay.toNanos()) {
           throw ShuffleContext.createTimeoutError(requireNonNull(loss.getMessage()));
         }
         LOG.info("A shuffle starts again, because {}", loss.getMessage());
@@ -189,7 +191,7 @@ public final class ShuffledQuery {
 
   /** Runs the exchanges, and returns the rest of the query. */
   private Supplier<Answer> runAttempt(ShufflePlan plan, long endNanos) {
-    long startNanos = System.nanoTime();
+    long startNanos = context.getTimeNanos();
     Shuffle shuffle = runner.openShuffle();
     ShuffleStages stages = new ShuffleStages(context.withDeadline(endNanos), shuffle);
     try (shuffle) {
@@ -203,7 +205,7 @@ public final class ShuffledQuery {
               .createAnswer(stream.openPlan(finalPlan), stages.getRounds());
       return () -> answer;
     } finally {
-      Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
+      Duration elapsedTime = Duration.ofNanos(context.getTimeNanos() - startNanos);
       if (elapsedTime.compareTo(MIN_LOGGED_TIME) >= 0) {
         LOG.info(
             "A shuffle took {} ms, from {} ms before the deadline: {}",

@@ -31,6 +31,11 @@ final class DeduplicatingRunner implements FragmentRunner {
   }
 
   @Override
+  public long getTimeNanos() {
+    return delegate.getTimeNanos();
+  }
+
+  @Override
   public void preferPartitions(BitSet partitions) {
     delegate.preferPartitions(partitions);
   }
@@ -56,7 +61,7 @@ final class DeduplicatingRunner implements FragmentRunner {
     if (isFirst
         || (!run.result().isDone()
             && run.deadlineNanos() - deadlineNanos
-                > DEADLINE_TOLERANCE * (deadlineNanos - System.nanoTime()))) {
+                > DEADLINE_TOLERANCE * (deadlineNanos - getTimeNanos()))) {
       var _ =
           delegate
               .runFragment(fragment, deadlineNanos)

@@ -133,7 +133,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
       runner.preferPartitions(groups.getPreferredPartitions());
     }
 
-    long startNanos = System.nanoTime();
+    long startNanos = runner.getTimeNanos();
     // A round over replicated tables has no partial result, so ending it early can only fail.
     long deadlineNanos =
         exchange.isPartitioned()
@@ -155,7 +155,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
     checkIncludedPartitions(exchange, result);
     PlanNode rows = executor.readResult(fragment, result);
     PlanNode replacedNode = exchange.getReplacedNode();
-    Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
+    Duration elapsedTime = Duration.ofNanos(runner.getTimeNanos() - startNanos);
     roundListener.accept(
         new RoundResult(
             exchange.producer().countRounds(),
@@ -184,7 +184,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
                 this::runReplicatedQuery,
                 executor,
                 scope.variables(),
-                budget.deadlineNanos())
+                () -> budget.deadlineNanos() - runner.getTimeNanos())
             : task.interpretResult(result, rows, this::runReplicatedQuery);
     Output interpreted =
         new Output(
@@ -262,7 +262,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
             exchange.producer().countRounds(),
             true,
             result,
-            Duration.ofNanos(System.nanoTime() - budget.startNanos()),
+            Duration.ofNanos(runner.getTimeNanos() - budget.startNanos()),
             sample.rows().rowCount(),
             ranking == GroupRanking.NONE
                 ? new ResultSample(1 / divisor, false)
@@ -294,7 +294,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
     @Override
     public Optional<Batch> runRound(PlanNode plan, PlanNode mergePlan, List<Batch> inputs) {
       Fragment fragment = scope.createFragment(plan, mergePlan, inputs);
-      long startNanos = System.nanoTime();
+      long startNanos = runner.getTimeNanos();
       FragmentResult result =
           awaitResult(
               runner.runFragment(fragment, budget.getRoundEndNanos(startNanos, laterRoundCount)));
@@ -317,7 +317,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
                   result.missingPartitions(),
                   result.executionCount(),
                   result.hedgeCount()),
-              Duration.ofNanos(System.nanoTime() - startNanos),
+              Duration.ofNanos(runner.getTimeNanos() - startNanos),
               rows.map(Batch::rowCount).orElse(0),
               new ResultSample(1, !hasIncompleteRound),
               false));
@@ -327,13 +327,13 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
 
   /** Runs a fragment that precedes that of its exchange. */
   private FragmentResult runExtraRound(Fragment fragment, int laterRoundCount) {
-    long endNanos = budget.getRoundEndNanos(System.nanoTime(), laterRoundCount + 1);
+    long endNanos = budget.getRoundEndNanos(runner.getTimeNanos(), laterRoundCount + 1);
     return awaitResult(runner.runFragment(fragment, endNanos));
   }
 
   /** May run a round of its own, which counts the rows. */
   private RowSample chooseRowSample(GatherExchange exchange, NodePlan plan, int laterRoundCount) {
-    long startNanos = System.nanoTime();
+    long startNanos = runner.getTimeNanos();
     return SplitRowSampler.createSampler(
             exchange,
             plan,
@@ -397,7 +397,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
       if (!Plans.containsMatch(plan, PlanNode.Scan.class::isInstance)) {
         return Optional.of(Engine.executePlan(plan, List.of(), execution));
       }
-      long deadlineNanos = budget.getGraceEndNanos(System.nanoTime());
+      long deadlineNanos = budget.getGraceEndNanos(runner.getTimeNanos());
       return awaitResult(
               runner.runFragment(scope.createFragment(plan, null, List.of()), deadlineNanos))
           .partialResults()

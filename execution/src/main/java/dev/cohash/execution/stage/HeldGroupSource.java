@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -93,7 +94,7 @@ final class HeldGroupSource implements Source {
       Function<PlanNode, Optional<Batch>> replicatedQueries,
       StageExecutor executor,
       VariableAllocator variables,
-      long deadlineNanos) {
+      LongSupplier remainingNanos) {
     HeldRows heldRows = requireNonNull(result.heldRows());
     return new HeldGroupSource(
         gather,
@@ -102,7 +103,7 @@ final class HeldGroupSource implements Source {
         replicatedQueries,
         variables,
         () -> SampledRows.fromSample(heldRows.mergeSample()),
-        () -> mergeLargeSample(heldRows, rows, executor, deadlineNanos),
+        () -> mergeLargeSample(heldRows, rows, executor, remainingNanos.getAsLong()),
         false);
   }
 
@@ -150,15 +151,15 @@ final class HeldGroupSource implements Source {
         result, new PlanNode.Values(rows.getOutputs(), subset), _ -> Optional.empty());
   }
 
-  /** Returns empty if all groups can be bounded by {@code deadlineNanos}. */
+  /** Returns empty if all groups can be bounded within {@code remainingNanos}. */
   private static Optional<SampledRows> mergeLargeSample(
-      HeldRows heldRows, PlanNode.Gather rows, StageExecutor executor, long deadlineNanos) {
+      HeldRows heldRows, PlanNode.Gather rows, StageExecutor executor, long remainingNanos) {
     int columnCount = rows.getOutputs().size();
     long maxCount =
         Math.max(
             MIN_GATHERED_COUNT,
             Math.min(
-                (deadlineNanos - System.nanoTime()) / NANOS_PER_GROUP,
+                remainingNanos / NANOS_PER_GROUP,
                 MemoryPool.getProcessPool().getAvailableBytes() / BYTES_PER_VALUE / columnCount));
     long groupCount = estimateGroupCount(heldRows, columnCount);
     if (groupCount <= maxCount) {

@@ -42,7 +42,7 @@ public final class StageScheduler {
         scope,
         new DeduplicatingRunner(runner),
         execution,
-        QueryBudget.fromDeadline(deadlineNanos),
+        new QueryBudget(runner.getTimeNanos(), deadlineNanos),
         OptionalLong.empty(),
         false);
   }
