@@ -35,6 +35,8 @@
     <antlr.version>4.13.2</antlr.version>
     <!-- Builds that run side by side each set their own. -->
     <cohash.buildDirectory>target</cohash.buildDirectory>
+    <!-- Further options of the test JVMs. -->
+    <cohash.testJavaOptions></cohash.testJavaOptions>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -271,7 +273,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</argLine>
+            <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g ${cohash.testJavaOptions}</argLine>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
           </configuration>
         </plugin>

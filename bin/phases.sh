@@ -30,7 +30,10 @@ start_phase() {
       "${@:2}"
     ) </dev/null 2>&1 | tee "$phase_directory/$name.log" |
       while IFS= read -r line || [ -n "$line" ]; do printf '[%s] %s\n' "$name" "$line"; done
-    echo "${PIPESTATUS[0]} $SECONDS" >"$phase_directory/$name.result"
+    exit_code=${PIPESTATUS[0]}
+    times >"$phase_directory/$name.times"
+    cpu_seconds=$(awk -F '[ms ]' 'END { print int(60 * ($1 + $4) + $2 + $5) }' "$phase_directory/$name.times")
+    echo "$exit_code $SECONDS $cpu_seconds" >"$phase_directory/$name.result"
   ) &
   phase_names+=("$name")
   phase_pids+=($!)
@@ -45,12 +48,12 @@ wait_for_phases() {
 
 # Waits for every phase, and prints the errors, test counts and time of each. Fails if one failed.
 finish_phases() {
-  local name line exit_code seconds verdict summary="" status=0
+  local name line exit_code seconds cpu_seconds verdict summary="" status=0
   wait_for_phases
   echo
   for name in "${phase_names[@]}"; do
     local log=$phase_directory/$name.log
-    read -r exit_code seconds <"$phase_directory/$name.result"
+    read -r exit_code seconds cpu_seconds <"$phase_directory/$name.result"
     verdict=passed
     if [ "$exit_code" != 0 ]; then
       verdict="FAILED; see $log"
@@ -59,7 +62,7 @@ finish_phases() {
     fi
     grep -aE -e '^\[(INFO|WARNING)\] Tests run: .*Skipped: [0-9]+$' -e '^regressions: ' \
       -e '^[a-z]+: [0-9]+ passed, ' "$log" || true
-    summary+=$(printf '%-14s %5d s  %s' "$name" "$seconds" "$verdict")$'\n'
+    summary+=$(printf '%-14s %5d s  %5d s of CPU  %s' "$name" "$seconds" "$cpu_seconds" "$verdict")$'\n'
     # The phases of a nested run, as those of bin/test.
     while read -r line; do summary+="  $line"$'\n'; done < <(grep -aE '^[a-z-]+ +[0-9]+ s  ' "$log")
   done
@@ -79,9 +82,16 @@ run_separate_build() {
   grep -qx '\[INFO\] BUILD SUCCESS' "$log"
 }
 
+# The same without the static checks. Then C2 costs Maven's own JVM more time than it saves. The
+# test JVMs size their thread pools for at most 8 cores, since about ten of them share the machine.
+run_quick_build() {
+  MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" run_separate_build "$1" -Dquick \
+    -Dcohash.testJavaOptions="-XX:ActiveProcessorCount=$((core_count < 8 ? core_count : 8))" "${@:2}"
+}
+
 # Runs the system tests that match the pattern $2 as the build $1. ${@:3} go to Maven.
 run_system_tests() {
-  run_separate_build "$1" -Dquick --projects system-tests --also-make -Dtest="$2" \
+  run_quick_build "$1" --projects system-tests --also-make -Dtest="$2" \
     -Dsurefire.failIfNoSpecifiedTests=false "${@:3}" verify
 }
 

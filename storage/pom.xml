@@ -30,9 +30,6 @@
             </goals>
             <configuration>
               <argLine>-Xmx1g</argLine>
-              <includes>
-                <include>**/ColumnReaderTest.java</include>
-              </includes>
               <reportNameSuffix>scalar</reportNameSuffix>
             </configuration>
           </execution>

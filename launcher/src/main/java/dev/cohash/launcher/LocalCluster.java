@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * is in the directory, so any number of programs may manage the same cluster. Thread-safe.
  */
 public final class LocalCluster {
+  /** An optional argument file of {@code java} in the directory, for every process. */
+  public static final String JVM_OPTIONS_FILE_NAME = "jvm.options";
+
   static final String HOST = "127.0.0.1";
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);

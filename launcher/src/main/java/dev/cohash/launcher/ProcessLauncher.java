@@ -44,6 +44,9 @@ final class ProcessLauncher {
             countProcesses(process.role()),
             cluster.processes().size(),
             cluster.spec().maxHeapMib()));
+    if (Files.exists(directory.resolve(LocalCluster.JVM_OPTIONS_FILE_NAME))) {
+      command.add("@" + LocalCluster.JVM_OPTIONS_FILE_NAME);
+    }
     command.addAll(
         List.of(
             MAIN_CLASS,

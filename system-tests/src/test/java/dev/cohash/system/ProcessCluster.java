@@ -7,6 +7,7 @@ import dev.cohash.launcher.ProcessEntry;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,7 +18,16 @@ import java.util.List;
 public record ProcessCluster(LocalCluster processes) implements AutoCloseable {
   private static final Duration REPLICATION_TIMEOUT = Duration.ofMinutes(3);
 
+  /** Omits the C2 compiler, which takes half of the CPU time of a process with little work. */
   public static ProcessCluster start(Path directory, ClusterSpec spec) throws IOException {
+    Files.createDirectories(directory);
+    Files.writeString(
+        directory.resolve(LocalCluster.JVM_OPTIONS_FILE_NAME), "-XX:TieredStopAtLevel=1");
+    return startWithDefaultCompilers(directory, spec);
+  }
+
+  private static ProcessCluster startWithDefaultCompilers(Path directory, ClusterSpec spec)
+      throws IOException {
     boolean isNew = !LocalCluster.containsCluster(directory);
     LocalCluster processes = LocalCluster.startCluster(directory, spec);
     if (isNew) {
@@ -29,7 +39,7 @@ public record ProcessCluster(LocalCluster processes) implements AutoCloseable {
   /** Starts two nodes and one coordinator, whose heap is at least 1 GiB. */
   public static ProcessCluster startWithSmallHeaps(
       Path directory, int partitionCount, int maxHeapMib) throws IOException {
-    return start(
+    return startWithDefaultCompilers(
         directory, new ClusterSpec(2, partitionCount, 1, 2, false, null, null, maxHeapMib));
   }
 
