@@ -1,7 +1,8 @@
-"""Runs one script in its own network namespace, and measures it."""
+"""Runs scripts and shared clusters in network namespaces of their own, and measures them."""
 
 import contextlib
 import dataclasses
+import functools
 import os
 import shlex
 import signal
@@ -10,6 +11,8 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+
+import psutil
 
 DIRECTORY = Path(__file__).resolve().parent
 CLEANUP_TIMEOUT_SECONDS = 60
@@ -28,14 +31,12 @@ exec {java} {options} "$@"
 
 
 @dataclasses.dataclass(frozen=True)
-class Invocation:
-    command: list[str]
+class Sandbox:
+    """What the processes of a job run with."""
+
     environment: dict[str, str]
-    java_options: list[str]
     cores: frozenset[int]
     has_priority: bool
-    log_path: Path
-    timeout_seconds: int
 
 
 @dataclasses.dataclass(frozen=True)
@@ -45,14 +46,16 @@ class Outcome:
     cpu_seconds: float
 
 
+@functools.cache
 def find_java_home() -> Path:
     command = ["bash", "-c", 'source "$0" && find_jdk && echo "$JAVA_HOME"', str(DIRECTORY.parent / "bin/common.sh")]
     return Path(subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip())
 
 
-def create_java_wrapper(directory: Path, java_home: Path, java_options: list[str]) -> None:
+def create_java_wrapper(directory: Path, java_options: list[str]) -> None:
     """Makes `directory` a JAVA_HOME whose JVMs get `java_options`, in every release and whatever a script sets."""
-    (directory / "bin").mkdir(parents=True)
+    java_home = find_java_home()
+    (directory / "bin").mkdir()
     (directory / "release").symlink_to(java_home / "release")
     wrapper = directory / "bin/java"
     java = shlex.quote(str(java_home / "bin/java"))
@@ -78,19 +81,57 @@ def wait_for_exit_code(process: subprocess.Popen[bytes], timeout_seconds: int) -
         return None
 
 
-def execute_script(invocation: Invocation, java_home: Path) -> Outcome:
-    with tempfile.TemporaryDirectory(prefix="cohash-run-") as directory, invocation.log_path.open("w") as log:
-        cpu_path, wrapper_home = Path(directory, "cpu-seconds"), Path(directory, "jdk")
-        create_java_wrapper(wrapper_home, java_home, invocation.java_options)
-        command = [
-            *(NAMESPACE_COMMAND if os.geteuid() == 0 else []),
-            *("nice", "-n", str(get_niceness_increment(invocation.has_priority))),
-            *("taskset", "-c", ",".join(map(str, invocation.cores))),
-            *(sys.executable, str(DIRECTORY / "subreaper.py"), str(cpu_path), *invocation.command),
-        ]
-        environment = {**os.environ, **invocation.environment, "JAVA_HOME": str(wrapper_home)}
+def wrap_command(command: list[str], sandbox: Sandbox, cpu_path: Path, namespace_pid: int | None = None) -> list[str]:
+    """As root, the command joins the network namespace of `namespace_pid`, or else a new one."""
+    namespace_command = ["nsenter", "--net", f"--target={namespace_pid}"] if namespace_pid else NAMESPACE_COMMAND
+    return [
+        *(namespace_command if os.geteuid() == 0 else []),
+        *("nice", "-n", str(get_niceness_increment(sandbox.has_priority))),
+        *("taskset", "-c", ",".join(map(str, sandbox.cores))),
+        *(sys.executable, str(DIRECTORY / "subreaper.py"), str(cpu_path), sys.executable, *command),
+    ]
+
+
+class SharedCluster:
+    """Controls a process of shared_cluster.py. `directory` is empty if the cluster cannot take another script."""
+
+    def __init__(self, arguments: tuple[str, ...], sandbox: Sandbox, log_path: Path) -> None:
+        command = wrap_command([str(DIRECTORY / "shared_cluster.py"), *arguments], sandbox, Path(os.devnull))
+        environment = sandbox.environment | {"COHASH_SERVER_LOGS": str(log_path.with_suffix(""))}
+        with log_path.open("w") as log:
+            self.process = subprocess.Popen(
+                command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True
+            )
+        self.log_path = log_path
+        self.directory = self.process.stdout.readline().strip()
+
+    def reset_state(self) -> None:
+        self.process.stdin.write("\n")
+        self.process.stdin.flush()
+        self.directory = self.process.stdout.readline().strip()
+
+    def measure_cpu_seconds(self) -> float:
+        total_seconds = 0.0
+        for process in psutil.Process(self.process.pid).children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                total_seconds += sum(process.cpu_times()[:4])
+        return total_seconds
+
+    def stop_processes(self) -> None:
+        self.process.communicate()
+
+
+def execute_script(
+    command: list[str], sandbox: Sandbox, log_path: Path, timeout_seconds: int, cluster: SharedCluster | None
+) -> Outcome:
+    environment = sandbox.environment | {"COHASH_SERVER_LOGS": str(log_path.with_suffix(""))}
+    if cluster:
+        environment["COHASH_SHARED_CLUSTER"] = cluster.directory
+    with tempfile.NamedTemporaryFile("r") as cpu_file, log_path.open("w") as log:
+        command = wrap_command(command, sandbox, Path(cpu_file.name), cluster.process.pid if cluster else None)
+        cluster_seconds = cluster.measure_cpu_seconds() if cluster else 0
         start_time = time.monotonic()
         with subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log) as process:
-            exit_code = wait_for_exit_code(process, invocation.timeout_seconds)
-        cpu_seconds = float(cpu_path.read_text()) if cpu_path.exists() else 0.0
-        return Outcome(exit_code, time.monotonic() - start_time, cpu_seconds)
+            exit_code = wait_for_exit_code(process, timeout_seconds)
+        cluster_seconds = cluster.measure_cpu_seconds() - cluster_seconds if cluster else 0
+        return Outcome(exit_code, time.monotonic() - start_time, float(cpu_file.read() or 0) + cluster_seconds)

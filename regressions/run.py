@@ -1,47 +1,32 @@
 #!/usr/bin/python3
-"""Runs regression scripts side by side, each on its own cluster. See README.md."""
+"""Runs regression scripts side by side. See README.md."""
 
 import argparse
 import collections
 import csv
 import dataclasses
-import math
 import os
-import re
 import shutil
 import subprocess
 import sys
 import tempfile
 import time
-import tomllib
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
-from execution import DIRECTORY, Invocation, Outcome, execute_script, find_java_home, get_niceness_increment
+from execution import Outcome, Sandbox, SharedCluster, create_java_wrapper, execute_script, get_niceness_increment
+from jobs import DIRECTORY, DURATIONS_PATH, EXPECTATIONS, Job, create_jobs, create_retry_job, get_name, list_scripts
 from scheduler import Allocation, MachineLoad, can_start_shared_script, choose_reserved_cores
 
 COHASH = os.environ.get("COHASH", str(DIRECTORY.parent / "bin" / "cohash"))
-EXPECTATIONS = tomllib.loads((DIRECTORY / "expectations.toml").read_text())
-DURATIONS_PATH = DIRECTORY / "durations.csv"
 BUG_EXIT_CODE = 1
 NOT_TESTED_EXIT_CODE = 2
 NOT_TESTED_PREFIX = "not tested: "
 TRACEBACK_HEADER = "Traceback (most recent call last)"
-RELEASE_VARIABLE_PATTERN = re.compile(r"COHASH_FORMAT_\d+")
-UNSHARED_CORE_COUNT = 6
 FAILURE_LINE_COUNT = 30
 POLL_INTERVAL_SECONDS = 0.25
 MIN_AVAILABLE_MEMORY_FRACTION = 0.25
-
-
-@dataclasses.dataclass(frozen=True)
-class Job:
-    path: Path
-    # 0 if the script shares all cores with the others.
-    reserved_core_count: int
-    release_variables: frozenset[str]
-    is_retry: bool = False
 
 
 @dataclasses.dataclass(frozen=True)
@@ -52,58 +37,12 @@ class Result:
     last_line: str
 
 
-def get_name(path: Path) -> str:
-    return f"{path.parent.name}/{path.stem}"
-
-
-def check_expectations(scripts: dict[str, Path]) -> None:
-    if unknown_names := [name for names in EXPECTATIONS.values() for name in names if name not in scripts]:
-        sys.exit(f"expectations.toml names scripts that do not exist: {unknown_names}")
-    java_tests = {path.stem for path in DIRECTORY.parent.glob("*/src/test/java/**/*Test.java")}
-    if unknown_tests := set(EXPECTATIONS["timing_dependent"].values()) - java_tests:
-        sys.exit(f"expectations.toml names Java tests that do not exist: {sorted(unknown_tests)}")
-
-
-def list_scripts(paths: list[Path], is_timing_dependent: bool) -> list[Path]:
-    """Without `paths`, returns either the timing-dependent scripts or all others."""
-    if paths:
-        files = (file for path in paths for file in (sorted(path.glob("*.py")) if path.is_dir() else [path]))
-        return list(dict.fromkeys(file.resolve() for file in files))
-    scripts = {get_name(path): path for path in sorted(DIRECTORY.glob("*/*.py"))}
-    check_expectations(scripts)
-    return [path for name, path in scripts.items() if (name in EXPECTATIONS["timing_dependent"]) == is_timing_dependent]
-
-
-def sort_longest_first(scripts: list[Path]) -> list[Path]:
-    """A script that durations.csv lacks may be long, so it starts first."""
-    with DURATIONS_PATH.open() as file:
-        wall_seconds = {row["script"]: float(row["wall_seconds"]) for row in csv.DictReader(file)}
-    return sorted(scripts, key=lambda path: -wall_seconds.get(get_name(path), math.inf))
-
-
 def write_durations(results: dict[Path, Result], output_path: Path) -> None:
     with output_path.open("w") as file:
         writer = csv.writer(file, lineterminator="\n")
         writer.writerow(["script", "wall_seconds", "cpu_seconds"])
         for path, result in sorted(results.items()):
             writer.writerow([get_name(path), round(result.outcome.wall_seconds), round(result.outcome.cpu_seconds)])
-
-
-def create_job(path: Path, core_count: int) -> Job:
-    name = get_name(path)
-    if name in (*EXPECTATIONS["timing_dependent"], *EXPECTATIONS["unshared_cores"]):
-        reserved_core_count = max(core_count, UNSHARED_CORE_COUNT)
-    else:
-        reserved_core_count = core_count if path.parent.name == "deadlines" or name in EXPECTATIONS["pinned"] else 0
-    return Job(path, reserved_core_count, frozenset(RELEASE_VARIABLE_PATTERN.findall(path.read_text())))
-
-
-def choose_java_options(job: Job, core_count: int) -> list[str]:
-    """The C2 compiler costs a short script more CPU time than its code saves."""
-    if job.reserved_core_count:
-        return []
-    uses_c2 = get_name(job.path) in EXPECTATIONS["optimizing_compiler"]
-    return [f"-XX:ActiveProcessorCount={core_count}", *([] if uses_c2 else ["-XX:TieredStopAtLevel=1"])]
 
 
 def find_release(variable: str) -> str:
@@ -126,13 +65,12 @@ def classify_result(exit_code: int | None, output: str, is_open_bug: bool) -> st
 class Runner:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        self.java_home = find_java_home()
         self.all_cores = frozenset(os.sched_getaffinity(0))
         self.releases: dict[str, Future[str]] = {}
-        self.running: dict[Future[Result], tuple[Job, Allocation]] = {}
+        self.running: dict[Future[dict[Path, Result]], tuple[Job, Allocation]] = {}
 
     def run_scripts(self, scripts: list[Path]) -> dict[Path, Result]:
-        pending = [create_job(path, self.options.cores) for path in sort_longest_first(scripts)]
+        pending = create_jobs(scripts, self.options.cores, shares_clusters=not self.options.new_clusters)
         results: dict[Path, Result] = {}
         with ThreadPoolExecutor(1) as builder, ThreadPoolExecutor(len(scripts) + 1) as executor:
             for variable in dict.fromkeys(variable for job in pending for variable in sorted(job.release_variables)):
@@ -141,11 +79,11 @@ class Runner:
                 load = self.measure_load()
                 for future in [future for future in self.running if future.done()]:
                     job, _ = self.running.pop(future)
-                    results[job.path] = future.result()
+                    results |= future.result()
                     # A skipped script has tested nothing, usually because it was too slow for its trigger.
-                    if results[job.path].verdict == "skipped" and not job.is_retry:
-                        core_count = max(self.options.cores, UNSHARED_CORE_COUNT)
-                        pending.insert(0, dataclasses.replace(job, reserved_core_count=core_count, is_retry=True))
+                    for path in job.paths:
+                        if results[path].verdict == "skipped" and not job.is_retry:
+                            pending.insert(0, create_retry_job(path, self.options.cores))
                 if choice := self.choose_job(pending, load):
                     pending.remove(choice[0])
                     self.running[executor.submit(self.run_job, *choice)] = choice
@@ -184,29 +122,65 @@ class Runner:
     def is_open_bug(self, path: Path) -> bool:
         return get_name(path) in EXPECTATIONS["open_bugs"] and not self.options.control
 
-    def run_job(self, job: Job, allocation: Allocation) -> Result:
-        name = get_name(job.path)
-        log_path = self.options.log_directory.resolve() / f"{name.replace('/', '-')}{'-retry' * job.is_retry}.log"
-        server_log_directory = log_path.with_suffix("")
-        shutil.rmtree(server_log_directory, ignore_errors=True)
-        invocation = Invocation(
-            command=[sys.executable, str(job.path), *["--control"] * self.options.control],
-            environment={
+    def run_job(self, job: Job, allocation: Allocation) -> dict[Path, Result]:
+        core_count = min(job.reserved_core_count or self.options.cores, len(allocation.cores))
+        # C2 costs a short script more CPU time than its code saves.
+        java_options = [f"-XX:ActiveProcessorCount={core_count}", *([] if job.uses_c2 else ["-XX:TieredStopAtLevel=1"])]
+        with tempfile.TemporaryDirectory(prefix="cohash-jdk-") as java_home:
+            create_java_wrapper(Path(java_home), java_options)
+            environment = {
+                **os.environ,
                 **{variable: self.releases[variable].result() for variable in job.release_variables},
                 "COHASH": COHASH,
-                "COHASH_SERVER_LOGS": str(server_log_directory),
+                "JAVA_HOME": java_home,
                 "PYTHONPATH": str(DIRECTORY),
                 "PYTHONDONTWRITEBYTECODE": "1",
-            },
-            java_options=choose_java_options(job, min(self.options.cores, len(self.all_cores))),
-            cores=allocation.cores,
-            has_priority=allocation.is_reserved,
-            log_path=log_path,
-            timeout_seconds=self.options.timeout,
-        )
-        outcome = execute_script(invocation, self.java_home)
+            }
+            sandbox = Sandbox(environment, allocation.cores, has_priority=allocation.is_reserved)
+            if job.cluster_arguments is None or len(job.paths) == 1:
+                return {job.paths[0]: self.run_script(job.paths[0], sandbox, "-retry" * job.is_retry)}
+            results: dict[Path, Result] = {}
+            while remaining_paths := job.paths[len(results) :]:
+                results |= self.run_on_shared_cluster(remaining_paths, job.cluster_arguments, sandbox)
+            return results
+
+    def run_on_shared_cluster(
+        self, paths: tuple[Path, ...], cluster_arguments: tuple[str, ...], sandbox: Sandbox
+    ) -> dict[Path, Result]:
+        """Runs the first of `paths`, and further ones while they pass and the cluster can be reset."""
+        cluster = SharedCluster(cluster_arguments, sandbox, self.get_log_path(paths[0], "-cluster"))
+        results: dict[Path, Result] = {}
+        try:
+            for path in paths:
+                if results:
+                    cluster.reset_state()
+                if not cluster.directory:
+                    print(f"replaced the shared cluster before {get_name(path)}; see {cluster.log_path}", flush=True)
+                    return results or {path: self.run_script(path, sandbox)}
+                results[path] = self.run_script(path, sandbox, cluster=cluster)
+                if results[path].verdict != "passed":
+                    names = ", ".join(map(get_name, results))
+                    print(f"{cluster.log_path.with_suffix('')} has the server logs of {names}", flush=True)
+                    return results
+        finally:
+            cluster.stop_processes()
+        shutil.rmtree(cluster.log_path.with_suffix(""), ignore_errors=True)
+        return results
+
+    def get_log_path(self, path: Path, suffix: str) -> Path:
+        """The servers' logs go to the directory of the same name."""
+        return self.options.log_directory.resolve() / f"{path.parent.name}-{path.stem}{suffix}.log"
+
+    def run_script(
+        self, path: Path, sandbox: Sandbox, suffix: str = "", cluster: SharedCluster | None = None
+    ) -> Result:
+        log_path = self.get_log_path(path, suffix)
+        server_log_directory = log_path.with_suffix("")
+        shutil.rmtree(server_log_directory, ignore_errors=True)
+        command = [str(path), *["--control"] * self.options.control]
+        outcome = execute_script(command, sandbox, log_path, self.options.timeout, cluster)
         output = log_path.read_text(errors="replace")
-        verdict = classify_result(outcome.exit_code, output, self.is_open_bug(job.path))
+        verdict = classify_result(outcome.exit_code, output, self.is_open_bug(path))
         if verdict in ("passed", "expected failure"):
             shutil.rmtree(server_log_directory, ignore_errors=True)
         lines = [line[:200] for line in output.strip().splitlines()] or [""]
@@ -214,7 +188,7 @@ class Runner:
             lines.append(f"timed out after {self.options.timeout} s")
         excerpt = "\n    ".join(lines[-(FAILURE_LINE_COUNT if verdict == "failed" else 1) :])
         times = f"{outcome.wall_seconds:.0f} s, {outcome.cpu_seconds:.0f} s of CPU"
-        print(f"{verdict}: {name} ({times}): {excerpt}\n", end="", flush=True)
+        print(f"{verdict}: {get_name(path)} ({times}): {excerpt}\n", end="", flush=True)
         return Result(verdict, outcome, log_path, lines[-1])
 
     def print_summary(self, results: dict[Path, Result]) -> None:
@@ -235,6 +209,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("paths", nargs="*", type=Path, help="scripts, or directories of scripts")
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
     parser.add_argument("--timing-dependent", action="store_true", help="run the scripts that CI omits")
+    parser.add_argument("--new-clusters", action="store_true", help="let no script use the cluster of another")
     parser.add_argument("--cores", type=int, default=3, help="cores that each script's JVMs are sized for")
     parser.add_argument("--timeout", type=int, default=600, help="seconds per script")
     parser.add_argument("--log-directory", type=Path)
