@@ -70,7 +70,7 @@ final class LiveHeapTest {
       assertChargedWhileRunning(
           "CREATE TABLE matches_%d AS SELECT l.id, d.id AS document_id FROM lines l"
               + " JOIN documents d ON d.body LIKE '%%x' || l.id || '%%'",
-          "writer-");
+          "query-");
     }
   }
 
