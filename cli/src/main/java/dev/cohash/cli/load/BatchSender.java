@@ -6,7 +6,9 @@ import dev.cohash.cli.client.ServerNotices;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
+import dev.cohash.coordinator.history.FileRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
@@ -73,6 +75,17 @@ final class BatchSender {
   /** Begins a transaction and copies the files. The first bad row is an error. */
   Upload uploadBatch(Connection connection, ResumePlanner.Plan plan)
       throws IOException, SQLException {
+    String fileList = plan.files() == null ? "" : plan.files().formatRequest();
+    if (fileList.length() > FileRequest.MAX_TEXT_CHARS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the record of the batch's %d files has %d characters; the limit is %d"
+              .formatted(
+                  plan.remainingFiles().files().size(),
+                  fileList.length(),
+                  FileRequest.MAX_TEXT_CHARS),
+          "Divide the files among several directories.");
+    }
     PGConnection driver = connection.unwrap(PGConnection.class);
     try (Statement statement = connection.createStatement()) {
       statement.execute(
@@ -89,12 +102,11 @@ final class BatchSender {
       long rowCount = readFile(file, rows -> CopyWriter.copyRows(driver, rows, upsert));
       rowCounts.merge(catalog.getTable(file).name().toString(), rowCount, Long::sum);
     }
-    if (plan.files() != null) {
+    if (!fileList.isEmpty()) {
       try (Statement statement = connection.createStatement()) {
         statement.setEscapeProcessing(false);
         statement.execute(
-            "SET LOCAL cohash.batch_files = '%s'"
-                .formatted(driver.escapeLiteral(plan.files().formatRequest())));
+            "SET LOCAL cohash.batch_files = '%s'".formatted(driver.escapeLiteral(fileList)));
       }
     }
     return new Upload(plan.remainingFiles().name(), rowCounts);

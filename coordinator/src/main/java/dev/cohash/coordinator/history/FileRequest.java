@@ -22,8 +22,8 @@ public record FileRequest(
     Map<Long, List<FileSet>> fileSets,
     long knownVersion,
     boolean ignoresUnreadableLoads) {
-  /** About 200,000 files. */
-  private static final int MAX_TEXT_CHARS = 32 << 20;
+  /** About 100,000 files, within the limit of an SQL text. */
+  public static final int MAX_TEXT_CHARS = 16_000_000;
 
   private static final int MAX_NAME_CHARS = 1 << 14;
 
@@ -34,8 +34,6 @@ public record FileRequest(
 
   /** Throws {@link IllegalArgumentException} if {@code text} is not a valid request. */
   public static FileRequest parseRequest(String text) {
-    checkArgument(
-        text.length() <= MAX_TEXT_CHARS, "expected at most %s characters", MAX_TEXT_CHARS);
     FileRequest request;
     try {
       request = MAPPER.readValue(text, FileRequest.class);

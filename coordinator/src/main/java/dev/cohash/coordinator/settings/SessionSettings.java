@@ -320,11 +320,12 @@ public final class SessionSettings {
 
   /** A DateStyle that names no field order, such as the ISO that drivers send, keeps the order. */
   private String normalizeValue(Setting setting, String value) {
-    if (value.length() > MAX_VALUE_LENGTH) {
+    int maxLength = setting == Setting.BATCH_FILES ? FileRequest.MAX_TEXT_CHARS : MAX_VALUE_LENGTH;
+    if (value.length() > maxLength) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the value for parameter \"%s\" has %d characters; the limit is %d"
-              .formatted(setting.getDisplayName(), value.length(), MAX_VALUE_LENGTH));
+              .formatted(setting.getDisplayName(), value.length(), maxLength));
     }
     boolean keepsOrder = setting == Setting.DATE_STYLE && value.strip().equalsIgnoreCase("ISO");
     return keepsOrder ? getValue(setting) : setting.normalizeValue(value);

@@ -60,6 +60,9 @@ public final class Transaction {
   /** The most that the savepoints of this transaction have retained, which stays reserved. */
   private long savepointBytes;
 
+  /** Likewise for the values of {@code cohash.batch_files}, which may be long. */
+  private long fileListBytes;
+
   private final SessionSettings settings;
   private final TemporaryTables temporaryTables;
   private final SchemaChanges schemaChanges;
@@ -440,6 +443,18 @@ public final class Transaction {
             byteCount));
   }
 
+  /**
+   * Reserves the text of {@code cohash.batch_files} and its decoded form until the transaction
+   * ends.
+   */
+  public void reserveFileList(int charCount) {
+    long byteCount = 2L * Character.BYTES * charCount;
+    if (byteCount > fileListBytes) {
+      memory.reserveBytes(byteCount - fileListBytes);
+      fileListBytes = byteCount;
+    }
+  }
+
   private void reserveSavepoint(long byteCount) {
     if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
       throw new SqlException(
@@ -617,8 +632,9 @@ public final class Transaction {
     temporaryTables.endTransaction(committed);
     schemaChanges.endTransaction();
     attempt.endTransaction();
-    memory.releaseBytes(savepointBytes);
+    memory.releaseBytes(savepointBytes + fileListBytes);
     savepointBytes = 0;
+    fileListBytes = 0;
     startTime = null;
     writerRole = null;
     hasObservedState = false;

@@ -194,6 +194,17 @@ class LoadedFilesTest {
     assertThat(listIds()).containsExactly("1", "2", "3");
   }
 
+  @Test
+  void recordsADirectoryOfManyFiles() throws Exception {
+    for (int id = 3; id < 300; id++) {
+      writeFile("day-1/staff.%d.csv".formatted(id), id + ",0");
+    }
+
+    assertLoaded(runLoad("writer", directory));
+    assertThat(runLoad("writer", directory).output()).contains("skipped");
+    assertThat(listIds()).hasSize(299);
+  }
+
   private Path writeFile(String name, String rows) throws IOException {
     Files.createDirectories(directory.resolve(name).getParent());
     return Files.writeString(directory.resolve(name), "id,salary\n" + rows);
