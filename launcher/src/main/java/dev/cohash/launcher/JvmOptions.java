@@ -89,7 +89,11 @@ public final class JvmOptions {
   private static final long MAX_SERIAL_YOUNG_MIB = 256;
 
   private static final List<String> G1_COLLECTOR_OPTIONS =
-      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50");
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=50",
+          // A node requests a collection to unmap deleted files.
+          "-XX:+ExplicitGCInvokesConcurrent");
 
   private JvmOptions() {}
 

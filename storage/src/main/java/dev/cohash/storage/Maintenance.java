@@ -92,7 +92,7 @@ final class Maintenance implements AutoCloseable {
   private void runCompaction() {
     isCompactionScheduled.set(false);
     replicas.detectDamage();
-    if (compactor.compactReplicas()) {
+    if (compactor.compactReplicas() || compactor.isAwaitingTurn()) {
       requestCompaction();
     }
   }
@@ -114,6 +114,7 @@ final class Maintenance implements AutoCloseable {
   }
 
   private void checkFiles() {
+    replicas.releaseOldVersions();
     stagingArea.detectMissingFiles();
     replicas.detectMissingFiles();
     if (!replicas.getMissingFiles().isEmpty()) {
@@ -122,7 +123,6 @@ final class Maintenance implements AutoCloseable {
   }
 
   private void runTick() {
-    replicas.releaseOldVersions();
     scrubber.scrubNextReplicas();
     replicas.saveManifest();
     requestCompaction();

@@ -9,6 +9,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.storage.compaction.CompactionSchedule;
 import dev.cohash.storage.compaction.Compactor;
 import dev.cohash.storage.delta.ApplySpace;
 import dev.cohash.storage.delta.DeltaApplier;
@@ -34,12 +35,14 @@ import dev.cohash.storage.staging.StagingArea;
 import dev.cohash.storage.staging.StagingWriter;
 import dev.cohash.storage.statistics.ReplicaFamilies;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -59,6 +62,7 @@ public final class ReplicaStore implements AutoCloseable {
   private final StagingArea stagingArea;
   private final Supplier<Scratch> scratchFactory;
   private final PrivateVersions privateVersions = new PrivateVersions();
+  private final CompactionSchedule schedule;
   private final Compactor compactor;
   private final Maintenance maintenance;
   private final DisputedPartitions disputedPartitions;
@@ -68,13 +72,23 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   ReplicaStore(Path directory, Disk disk, BucketPolicy bucketPolicy) {
+    this(directory, disk, bucketPolicy, InstantSource.system(), 0);
+  }
+
+  ReplicaStore(
+      Path directory,
+      Disk disk,
+      BucketPolicy bucketPolicy,
+      InstantSource clock,
+      long garbageLimitSeed) {
     Path scratchDirectory = directory.resolve("scratch");
     disk.openDirectory(directory);
     disk.openDirectory(scratchDirectory).forEach(disk::deleteFile);
     this.scratchFactory = () -> new Scratch(disk, scratchDirectory);
     this.replicas = new ReplicaSet(disk, directory.resolve("data"), bucketPolicy);
     this.stagingArea = new StagingArea(disk, directory.resolve("staged"));
-    this.compactor = new Compactor(replicas, scratchFactory);
+    this.schedule = new CompactionSchedule(clock);
+    this.compactor = new Compactor(replicas, scratchFactory, schedule, garbageLimitSeed);
     this.maintenance = new Maintenance(replicas, compactor, stagingArea);
     this.disputedPartitions = new DisputedPartitions(disk, directory);
   }
@@ -87,7 +101,12 @@ public final class ReplicaStore implements AutoCloseable {
   /** Opens a store that keeps partitions of {@code minBucketedRowCount} rows in bucket order. */
   public static ReplicaStore open(Path directory, long minBucketedRowCount) {
     ReplicaStore store =
-        new ReplicaStore(directory, new Disk(), new BucketPolicy(minBucketedRowCount));
+        new ReplicaStore(
+            directory,
+            new Disk(),
+            new BucketPolicy(minBucketedRowCount),
+            InstantSource.system(),
+            ThreadLocalRandom.current().nextLong());
     store.maintenance.startTasks();
     return store;
   }
@@ -419,6 +438,11 @@ public final class ReplicaStore implements AutoCloseable {
     if (replicas.getContext().bucketPolicy().setDistributionKeys(keys)) {
       maintenance.requestCompaction();
     }
+  }
+
+  /** Tells compaction, by partition index, which of its replicas this store has. Does not block. */
+  public void setReplicaRanks(Map<Integer, CompactionSchedule.ReplicaRank> ranks) {
+    schedule.setRanks(ranks);
   }
 
   /** Returns the ids of the tables that have stored rows and are not dropped. */

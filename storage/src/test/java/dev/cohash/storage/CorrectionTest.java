@@ -6,7 +6,10 @@ import static dev.cohash.storage.RetailRows.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.compaction.CompactionSchedule.ReplicaRank;
 import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
@@ -14,11 +17,15 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +83,54 @@ class CorrectionTest {
       assertThat(getSnapshot(store).getVersion().deletions()).isEmpty();
       assertThat(getSnapshot(store).getVersion().getPatches(runs.getFirst())).hasSize(1);
       RetailModel.assertDigest(getSnapshot(store), model.computeDigest());
+    }
+  }
+
+  @Test
+  void deletingTheOldestMonthFreesItsSpaceAndKeepsTheLaterRuns() throws IOException {
+    try (ReplicaStore store =
+        new ReplicaStore(directory, disk, new BucketPolicy(Long.MAX_VALUE, RUN_ORDER_COUNT))) {
+      loadDelta(store, model.insertOrders(2 * RUN_ORDER_COUNT));
+      loadDelta(store, model.insertOrders(2 * RUN_ORDER_COUNT));
+      // A copy has all its runs in one file.
+      RandomHistoryTest.copyPartition(store, store, 1 << 20);
+      store.compactReplicas();
+      long byteCount = readDataFiles().length();
+      long lastRunLength = getSnapshot(store).getVersion().runs().getLast().length();
+
+      loadDelta(store, deleteDays(0, 31));
+      store.compactReplicas();
+
+      assertThat(byteCount - readDataFiles().length())
+          .isGreaterThan(byteCount * 31 / RetailRows.DAY_COUNT * 3 / 4);
+      assertThat(getSnapshot(store).getVersion().runs().getLast().length())
+          .isEqualTo(lastRunLength);
+      assertThat(getSnapshot(store).getTable(LINES).hasDeletedRows()).isFalse();
+      assertThat(getSnapshot(store).getTable(ORDERS).getSegment(0).readTombstoneCount())
+          .isPositive();
+      RetailModel.assertDigest(getSnapshot(store), model.computeDigest());
+    }
+  }
+
+  @Test
+  void replicasReclaimLargeRunsInTurns() {
+    RetailRows rows = new RetailRows(1, 220_000);
+    Map<Integer, Batch> batches = rows.generateOrders(220_000);
+    Batch keys =
+        batches
+            .get(ORDERS)
+            .selectColumns(List.of(0))
+            .selectRows(IntStream.range(0, 20_000).toArray());
+    DeltaEncoder encoder = new DeltaEncoder(RetailRows.CATALOG);
+    try (ReplicaStore store =
+        new ReplicaStore(directory, disk, policy, InstantSource.fixed(Instant.EPOCH), 0)) {
+      loadDelta(store, encoder.encodeDelta(batches));
+      loadDelta(store, encoder.encodeDelta(Map.of(), Set.of(), Map.of(ORDERS, keys)));
+      for (int rank : List.of(1, 0)) {
+        store.setReplicaRanks(Map.of(0, new ReplicaRank(rank, 2)));
+        store.compactReplicas();
+        assertThat(getSnapshot(store).getTable(LINES).hasDeletedRows()).isEqualTo(rank == 1);
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.storage.ApplyOutcome;
 import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.compaction.CompactionSchedule.ReplicaRank;
 import dev.cohash.storage.partition.ReplicaState;
 import dev.cohash.storage.replica.PartitionExport;
 import dev.cohash.storage.replica.PartitionImport;
@@ -249,6 +250,11 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   @Override
   public void setLeasedVersions(Set<Long> loadVersions) {
     store.setLeasedVersions(loadVersions);
+  }
+
+  @Override
+  public void setReplicaRanks(Map<Integer, ReplicaRank> ranks) {
+    store.setReplicaRanks(ranks);
   }
 
   @Override

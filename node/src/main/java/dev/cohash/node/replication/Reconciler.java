@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.replication.BacklogAssignment;
@@ -16,6 +17,7 @@ import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReplicaAssignment;
 import dev.cohash.rpc.replication.VerificationStatus;
+import dev.cohash.storage.compaction.CompactionSchedule.ReplicaRank;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -127,7 +129,24 @@ final class Reconciler {
       requestedContentIds = contentIds;
       assignment = next;
       context.storage().setDistributionKeys(next.distributionKeys());
+      context.storage().setReplicaRanks(rankReplicas(next));
     }
+  }
+
+  /** Omits the replicated tables, whose peers differ from node to node. */
+  private Map<Integer, ReplicaRank> rankReplicas(NodeAssignment next) {
+    return next.replicas().stream()
+        .filter(replica -> replica.partitionIndex() != PartitionEntry.REPLICATED_PARTITION_INDEX)
+        .collect(
+            Collectors.toMap(
+                ReplicaAssignment::partitionIndex,
+                replica ->
+                    new ReplicaRank(
+                        (int)
+                            replica.peerNodeIds().stream()
+                                .filter(id -> id < context.nodeId())
+                                .count(),
+                        replica.peerNodeIds().size() + 1)));
   }
 
   /** Completes when a pass that started after this call has applied what it could. */

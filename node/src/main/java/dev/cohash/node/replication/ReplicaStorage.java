@@ -8,6 +8,7 @@ import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.storage.ApplyOutcome;
+import dev.cohash.storage.compaction.CompactionSchedule.ReplicaRank;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -117,6 +118,9 @@ public interface ReplicaStorage {
 
   /** Does not block. */
   void setDistributionKeys(DistributionKeys keys);
+
+  /** Lets the replicas of each partition compact in turns. Does not block. */
+  default void setReplicaRanks(Map<Integer, ReplicaRank> ranks) {}
 
   /** Keeps what queries read at {@code loadVersions}, until the next call. Does not block. */
   void setLeasedVersions(Set<Long> loadVersions);

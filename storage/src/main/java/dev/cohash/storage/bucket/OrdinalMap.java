@@ -30,7 +30,7 @@ public final class OrdinalMap {
   }
 
   /** Maps the first {@code count} {@code oldOrdinals} to consecutive new ones. */
-  void setTargets(int[] oldOrdinals, int count, int firstNewOrdinal) {
+  public void setTargets(int[] oldOrdinals, int count, int firstNewOrdinal) {
     for (int index = 0; index < count; index++) {
       targets.setValue(oldOrdinals[index] - start, firstNewOrdinal + index + 1);
     }

@@ -10,7 +10,6 @@ import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.key.KeyHashIndex;
 import dev.cohash.storage.segment.RunWriter;
 import dev.cohash.storage.segment.RunWriter.ColumnSource;
-import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.sort.BucketAssignment;
 import dev.cohash.storage.sort.RadixSorter;
@@ -47,7 +46,7 @@ public record SegmentSorter(
       BucketAssignment buckets =
           assigner == null ? null : assigner.assignBuckets(this, rootKeys, sortScratch);
       RadixSorter.sortIndexes(readSortKeys(sortScratch), buckets, order, sortScratch);
-      bucketStarts = buckets == null ? null : buckets.starts();
+      bucketStarts = buckets == null ? new int[0] : buckets.starts();
     }
     IntArray sortedOrdinals = scratch.allocateInts(rowCount);
     int[] block = new int[Math.min(rowCount, BLOCK_ROW_COUNT)];
@@ -71,11 +70,7 @@ public record SegmentSorter(
                       scratch);
               default -> openColumn(columnIndex, sortedOrdinals);
             };
-    if (bucketStarts == null) {
-      run.writeSegment(SegmentKind.STORED, layout, rowCount, columns);
-    } else {
-      run.writeBucketedSegment(layout, bucketStarts, columns);
-    }
+    run.writeSortedSegment(layout, rowCount, bucketStarts, 0, columns);
   }
 
   private ColumnSource openColumn(int columnIndex, IntArray rowOrdinals) {

@@ -7,10 +7,8 @@ import dev.cohash.storage.file.FileFormat;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
-import dev.cohash.storage.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +29,20 @@ final class CompactionPolicy {
   /** A larger run is merged once the later runs have this multiple of its rows. */
   private static final double LARGE_MERGE_RATIO = 3;
 
-  private static final double MAX_DELETED_FRACTION = 0.2;
+  /** The limit of each replica lies between these, so that steady changes make them due in turn. */
+  private static final double MIN_GARBAGE_LIMIT = 0.14;
+
+  private static final double MAX_GARBAGE_LIMIT = 0.2;
+
+  /**
+   * Consecutive rows are usually deleted to free their space, and no more of the run follow soon.
+   */
+  private static final double CLUSTERED_GARBAGE_LIMIT = 0.02;
+
+  /** Reclaiming garbage from this many rows waits for the turn of the replica. */
+  private static final long MIN_SCHEDULED_ROW_COUNT = 1 << 20;
+
+  private static final int MAX_UNMERGED_RUN_COUNT = 4;
 
   private static final long SMALL_FILE_SIZE = 16 << 20;
   private static final int MAX_SMALL_FILE_COUNT = 16;
@@ -39,31 +50,93 @@ final class CompactionPolicy {
 
   private CompactionPolicy() {}
 
-  /** Returns the first of the last runs to merge into one, or the run count to merge none. */
-  static int chooseFirstRun(PartitionSnapshot snapshot) {
+  /**
+   * The runs {@code [start, end)} to rewrite: none, the last ones, or a single earlier one.
+   *
+   * @param reclaimsGarbage whether that is the reason
+   */
+  record RunRange(int start, int end, boolean reclaimsGarbage) {
+    static RunRange selectSuffix(PartitionSnapshot snapshot, int start) {
+      return new RunRange(start, snapshot.getRuns().size(), false);
+    }
+
+    boolean isEmpty() {
+      return start == end;
+    }
+
+    boolean needsTurn(PartitionSnapshot snapshot) {
+      return reclaimsGarbage
+          && snapshot.getRuns().subList(start, end).stream()
+                  .mapToLong(CompactionPolicy::countRows)
+                  .sum()
+              >= MIN_SCHEDULED_ROW_COUNT;
+    }
+  }
+
+  /** Returns the runs that are merged because the partition has grown. */
+  static RunRange chooseGrownRuns(PartitionSnapshot snapshot) {
     List<Run> runs = snapshot.getRuns();
-    long[] deletedCounts = countDeletedRows(snapshot);
     int firstRunIndex = runs.size();
     long laterRowCount = 0;
-    long deletedCount = 0;
-    boolean hasSealedRun = false;
     for (int runIndex = runs.size() - 1; runIndex >= 0; runIndex--) {
       long rowCount = countRows(runs.get(runIndex));
-      deletedCount += deletedCounts[runIndex];
-      hasSealedRun |= rowCount >= snapshot.getBucketPolicy().getSealedRowCount();
+      if (rowCount >= snapshot.getBucketPolicy().getSealedRowCount()) {
+        break;
+      }
       double mergeRatio =
           rowCount < TINY_ROW_COUNT
               ? 0
               : rowCount < SMALL_ROW_COUNT ? SMALL_MERGE_RATIO : LARGE_MERGE_RATIO;
-      boolean isOutgrown =
-          !hasSealedRun && laterRowCount > 0 && laterRowCount >= mergeRatio * rowCount;
-      laterRowCount += rowCount;
-      if (isOutgrown
-          || (deletedCounts[runIndex] > 0 && deletedCount > MAX_DELETED_FRACTION * laterRowCount)) {
+      if (laterRowCount > 0 && laterRowCount >= mergeRatio * rowCount) {
         firstRunIndex = runIndex;
       }
+      laterRowCount += rowCount;
     }
-    return Math.min(firstRunIndex, snapshot.getBucketPolicy().findFirstUnorderedRun(snapshot));
+    return RunRange.selectSuffix(
+        snapshot,
+        Math.min(firstRunIndex, snapshot.getBucketPolicy().findFirstUnorderedRun(snapshot)));
+  }
+
+  /**
+   * Returns the runs before those of {@link #chooseGrownRuns} that have too much garbage, or else
+   * those.
+   *
+   * @param limitPosition from 0 to 1, selects the replica's garbage limit
+   */
+  static RunRange chooseRuns(PartitionSnapshot snapshot, double limitPosition) {
+    RunRange grownRuns = chooseGrownRuns(snapshot);
+    List<RunGarbage> runs = RunGarbage.measureRuns(snapshot);
+    double limit = MIN_GARBAGE_LIMIT + limitPosition * (MAX_GARBAGE_LIMIT - MIN_GARBAGE_LIMIT);
+    int firstMergedIndex = runs.size();
+    int firstDueIndex = runs.size();
+    long laterRowCount = 0;
+    long deletedParentCount = 0;
+    for (int runIndex = runs.size() - 1; runIndex >= 0; runIndex--) {
+      RunGarbage run = runs.get(runIndex);
+      boolean isDue =
+          run.getReclaimableFraction() > limit
+              || (run.rowCount() >= SMALL_ROW_COUNT
+                  && run.getClusteredFraction() > CLUSTERED_GARBAGE_LIMIT);
+      boolean hasSmallSuffix =
+          laterRowCount < Math.max(SMALL_ROW_COUNT, run.rowCount() / 2)
+              && laterRowCount < snapshot.getBucketPolicy().getSealedRowCount();
+      // Shrinking each run would leave these rows.
+      laterRowCount += run.rowCount() - run.deletedCount() + run.deletedParentCount();
+      deletedParentCount += run.deletedParentCount();
+      if ((isDue && hasSmallSuffix)
+          || (run.deletedParentCount() > 0 && deletedParentCount > limit * laterRowCount)) {
+        firstMergedIndex = runIndex;
+      }
+      firstDueIndex = isDue ? runIndex : firstDueIndex;
+    }
+    // A backlog of small runs slows every query, so their merge precedes a shrink.
+    if (firstMergedIndex < grownRuns.start) {
+      return new RunRange(firstMergedIndex, runs.size(), true);
+    }
+    return firstDueIndex < grownRuns.start
+            && runs.size() - grownRuns.start <= MAX_UNMERGED_RUN_COUNT
+        ? new RunRange(firstDueIndex, firstDueIndex + 1, true)
+        : grownRuns;
   }
 
   /**
@@ -155,19 +228,6 @@ final class CompactionPolicy {
 
   /** Returns, for each run, its rows that are deleted or belong to a dropped table. */
   private static long[] countDeletedRows(PartitionSnapshot snapshot) {
-    Map<Integer, TableSnapshot> tables = snapshot.getTables();
-    Map<Integer, Integer> ordinalCounts = new HashMap<>();
-    long[] deletedCounts = new long[snapshot.getRuns().size()];
-    for (int runIndex = 0; runIndex < deletedCounts.length; runIndex++) {
-      for (Segment segment : snapshot.getRuns().get(runIndex).getSegments()) {
-        int end = ordinalCounts.merge(segment.getTableId(), segment.getRowCount(), Integer::sum);
-        TableSnapshot table = tables.get(segment.getTableId());
-        deletedCounts[runIndex] +=
-            table == null
-                ? segment.getRowCount()
-                : table.getDeletedRows().countRows(end - segment.getRowCount(), end);
-      }
-    }
-    return deletedCounts;
+    return RunGarbage.measureRuns(snapshot).stream().mapToLong(RunGarbage::deletedCount).toArray();
   }
 }

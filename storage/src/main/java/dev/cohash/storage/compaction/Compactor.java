@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.storage.compaction.CompactionPolicy.RunRange;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
@@ -21,9 +22,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,27 +40,83 @@ public final class Compactor {
   /** Partitions share an output file until it has this size, which also bounds scratch memory. */
   private static final long TARGET_FILE_SIZE = 32 << 20;
 
-  private record Task(int partitionIndex, @Nullable RunMerger merger) {}
+  private static final double MIN_RECLAIMED_FRACTION = 0.02;
+
+  private record Task(int partitionIndex, @Nullable RunRewrite rewrite) {}
 
   /**
    * What a rewrite removes besides deleted rows. {@code droppedColumns} are indexes by table id.
    */
   private record Erasure(Map<Integer, Set<Integer>> droppedColumns, StatisticsPurger statistics) {}
 
+  /**
+   * How one pass chooses its work. It copies no further extent into a file of {@code maxFileSize}.
+   */
+  private record Pass(
+      Function<PartitionSnapshot, RunRange> runChooser,
+      Function<List<Extent>, Set<DataFile>> fileChooser,
+      long maxFileSize,
+      Erasure erasure) {}
+
   private final ReplicaSet replicas;
   private final Supplier<Scratch> scratchFactory;
+  private final CompactionSchedule schedule;
+  private final long limitSeed;
 
-  public Compactor(ReplicaSet replicas, Supplier<Scratch> scratchFactory) {
+  /**
+   * The files of runs that were rewritten for their garbage, which other extents would keep on the
+   * disk.
+   */
+  private final Set<DataFile> reclaimedFiles = new HashSet<>();
+
+  private volatile boolean isAwaitingTurn;
+
+  /** {@code limitSeed} differs between stores, and varies the garbage limits of their replicas. */
+  public Compactor(
+      ReplicaSet replicas,
+      Supplier<Scratch> scratchFactory,
+      CompactionSchedule schedule,
+      long limitSeed) {
     this.replicas = replicas;
+    this.schedule = schedule;
+    this.limitSeed = limitSeed;
     this.scratchFactory = scratchFactory;
   }
 
   /** Makes one pass over all replicas; returns whether it changed any. */
   public synchronized boolean compactReplicas() {
+    isAwaitingTurn = false;
     return rewriteReplicas(
-        CompactionPolicy::chooseFirstRun,
-        CompactionPolicy::chooseFilesToEmpty,
-        createErasure(Map.of()));
+        new Pass(
+            this::chooseRuns,
+            keptExtents -> {
+              reclaimedFiles.retainAll(
+                  keptExtents.stream().map(Extent::file).collect(Collectors.toSet()));
+              return Sets.union(
+                  CompactionPolicy.chooseFilesToEmpty(keptExtents), Set.copyOf(reclaimedFiles));
+            },
+            TARGET_FILE_SIZE,
+            createErasure(Map.of())));
+  }
+
+  /** Returns whether the last pass left work for a later turn of the {@link CompactionSchedule}. */
+  public boolean isAwaitingTurn() {
+    return isAwaitingTurn;
+  }
+
+  private RunRange chooseRuns(PartitionSnapshot snapshot) {
+    RunRange runs =
+        CompactionPolicy.chooseRuns(
+            snapshot, new SplittableRandom(limitSeed + snapshot.getPartitionIndex()).nextDouble());
+    return mustAwaitTurn(snapshot, runs) ? CompactionPolicy.chooseGrownRuns(snapshot) : runs;
+  }
+
+  private boolean mustAwaitTurn(PartitionSnapshot snapshot, RunRange runs) {
+    boolean mustWait = runs.needsTurn(snapshot) && !schedule.hasTurn(snapshot.getPartitionIndex());
+    if (mustWait) {
+      isAwaitingTurn = true;
+    }
+    return mustWait;
   }
 
   /**
@@ -76,25 +134,28 @@ public final class Compactor {
         replicas.saveManifest(); // Moves the dropped replica to the quarantine.
       }
     }
-    ToIntFunction<PartitionSnapshot> firstRunChooser =
-        snapshot -> CompactionPolicy.findFirstRunToPurge(snapshot, droppedColumns);
+    Function<PartitionSnapshot, RunRange> runChooser =
+        snapshot ->
+            RunRange.selectSuffix(
+                snapshot, CompactionPolicy.findFirstRunToPurge(snapshot, droppedColumns));
     Set<DataFile> impureFiles = new HashSet<>();
     do {
       checkNotInterrupted();
       impureFiles.clear();
       for (PartitionSnapshot snapshot : replicas.listCurrent()) {
         List<Extent> impureExtents = snapshot.getVersion().listExtents();
-        impureExtents.removeAll(
-            listKeptExtents(snapshot, firstRunChooser.applyAsInt(snapshot), erasure));
+        impureExtents.removeAll(listKeptExtents(snapshot, runChooser.apply(snapshot), erasure));
         impureExtents.forEach(extent -> impureFiles.add(extent.file()));
       }
       rewriteReplicas(
-          firstRunChooser,
-          keptExtents -> {
-            impureFiles.addAll(CompactionPolicy.findFilesWithGarbage(keptExtents));
-            return impureFiles;
-          },
-          erasure);
+          new Pass(
+              runChooser,
+              keptExtents -> {
+                impureFiles.addAll(CompactionPolicy.findFilesWithGarbage(keptExtents));
+                return impureFiles;
+              },
+              Long.MAX_VALUE,
+              erasure));
     } while (replicas.listCurrent().stream()
         .flatMap(snapshot -> snapshot.getVersion().listExtents().stream())
         .map(Extent::file)
@@ -111,32 +172,27 @@ public final class Compactor {
     }
   }
 
-  private boolean rewriteReplicas(
-      ToIntFunction<PartitionSnapshot> firstRunChooser,
-      Function<List<Extent>, Set<DataFile>> fileChooser,
-      Erasure erasure) {
-    Map<PartitionSnapshot, Integer> firstRunIndexes = new LinkedHashMap<>();
+  private boolean rewriteReplicas(Pass pass) {
+    Map<PartitionSnapshot, RunRange> ranges = new LinkedHashMap<>();
     List<Extent> keptExtents = new ArrayList<>();
     for (PartitionSnapshot snapshot : replicas.listCurrent()) {
-      firstRunIndexes.put(snapshot, firstRunChooser.applyAsInt(snapshot));
+      RunRange runs = pass.runChooser.apply(snapshot);
+      ranges.put(snapshot, runs);
+      keptExtents.addAll(listKeptExtents(snapshot, runs, pass.erasure));
     }
-    firstRunIndexes.forEach(
-        (snapshot, firstRunIndex) ->
-            keptExtents.addAll(listKeptExtents(snapshot, firstRunIndex, erasure)));
     Set<DataFile> filesToEmpty =
-        Sets.union(fileChooser.apply(keptExtents), replicas.getMissingFiles());
-    Deque<Map.Entry<PartitionSnapshot, Integer>> pending =
-        new ArrayDeque<>(firstRunIndexes.entrySet());
+        Sets.union(pass.fileChooser.apply(keptExtents), replicas.getMissingFiles());
+    Deque<Map.Entry<PartitionSnapshot, RunRange>> pending = new ArrayDeque<>(ranges.entrySet());
     pending.removeIf(
         entry ->
-            entry.getValue() == entry.getKey().getRuns().size()
+            entry.getValue().isEmpty()
                 && !CompactionPolicy.needsDeletionMerge(entry.getKey())
                 && entry.getKey().getVersion().listExtents().stream()
                     .map(Extent::file)
                     .noneMatch(filesToEmpty::contains));
     boolean hasWork = !pending.isEmpty();
     while (!pending.isEmpty() && !Thread.currentThread().isInterrupted()) {
-      writeFile(pending, filesToEmpty, erasure);
+      writeFile(pending, filesToEmpty, pass);
       replicas.saveManifest();
     }
     return hasWork;
@@ -144,37 +200,59 @@ public final class Compactor {
 
   /** Compacts partitions from the head of {@code pending} into one new file. */
   private void writeFile(
-      Deque<Map.Entry<PartitionSnapshot, Integer>> pending,
+      Deque<Map.Entry<PartitionSnapshot, RunRange>> pending,
       Set<DataFile> filesToEmpty,
-      Erasure erasure) {
+      Pass pass) {
     try (DataFileWriter file = replicas.createFile();
         Scratch scratch = scratchFactory.get()) {
       List<Task> tasks = new ArrayList<>();
       Map<Extent, Extent> copies = new HashMap<>();
       while (!pending.isEmpty() && file.getByteCount() < TARGET_FILE_SIZE) {
         PartitionSnapshot snapshot = pending.getFirst().getKey();
-        int firstRunIndex = pending.removeFirst().getValue();
-        for (Extent extent : listKeptExtents(snapshot, firstRunIndex, erasure)) {
-          if (filesToEmpty.contains(extent.file())) {
-            copies.put(extent, file.writeExtent(output -> output.writeMemory(extent.getMemory())));
-          }
+        RunRange runs = pending.removeFirst().getValue();
+        if (mustAwaitTurn(snapshot, runs)) {
+          continue;
         }
         try {
-          boolean needsMerge = firstRunIndex < snapshot.getRuns().size();
           tasks.add(
               new Task(
                   snapshot.getPartitionIndex(),
-                  needsMerge
-                      ? new RunMerger(
-                          snapshot, firstRunIndex, erasure.droppedColumns, file, scratch)
-                      : null));
+                  rewriteRuns(snapshot, runs, pass.erasure, file, scratch)));
         } catch (CorruptDataException exception) {
           LOGGER.error("Cannot compact partition {}", snapshot.getPartitionIndex(), exception);
+          continue;
+        }
+        for (Extent extent : listKeptExtents(snapshot, runs, pass.erasure)) {
+          if (filesToEmpty.contains(extent.file()) && file.getByteCount() < pass.maxFileSize) {
+            copies.put(extent, file.writeExtent(output -> output.writeMemory(extent.getMemory())));
+          }
         }
       }
       file.syncFile();
-      replicas.updateReplicas(() -> publishTasks(tasks, copies, file, erasure));
+      replicas.updateReplicas(() -> publishTasks(tasks, copies, file, pass.erasure));
     }
+  }
+
+  private @Nullable RunRewrite rewriteRuns(
+      PartitionSnapshot snapshot,
+      RunRange runs,
+      Erasure erasure,
+      DataFileWriter file,
+      Scratch scratch) {
+    if (runs.isEmpty()) {
+      return null;
+    }
+    if (runs.reclaimsGarbage()) {
+      for (Extent run : snapshot.getVersion().runs().subList(runs.start(), runs.end())) {
+        // Copying a file for a tiny part of it would cost far more than it frees.
+        if (run.length() >= MIN_RECLAIMED_FRACTION * run.file().getByteCount()) {
+          reclaimedFiles.add(run.file());
+        }
+      }
+    }
+    return runs.end() < snapshot.getRuns().size()
+        ? new RunShrinker(snapshot, runs.start(), file, scratch)
+        : new RunMerger(snapshot, runs.start(), erasure.droppedColumns, file, scratch);
   }
 
   private void publishTasks(
@@ -182,11 +260,11 @@ public final class Compactor {
     Map<PartitionVersion, PartitionSnapshot> basesByVersion = new LinkedHashMap<>();
     for (Task task : tasks) {
       PartitionSnapshot latest = replicas.getCurrent(task.partitionIndex);
-      if (latest.getContentId() != 0 && (task.merger == null || task.merger.canRebase(latest))) {
+      if (latest.getContentId() != 0 && (task.rewrite == null || task.rewrite.canRebase(latest))) {
         PartitionVersion version =
-            task.merger == null
+            task.rewrite == null
                 ? mergeDeletionSets(latest, file)
-                : task.merger.rebaseVersion(latest);
+                : task.rewrite.rebaseVersion(latest);
         basesByVersion.put(
             erasure
                 .statistics
@@ -214,9 +292,9 @@ public final class Compactor {
   }
 
   private static List<Extent> listKeptExtents(
-      PartitionSnapshot snapshot, int firstRunIndex, Erasure erasure) {
+      PartitionSnapshot snapshot, RunRange runs, Erasure erasure) {
     List<Extent> extents = snapshot.getVersion().listExtents();
-    List<Extent> rewrittenRuns = extents.subList(firstRunIndex, snapshot.getRuns().size());
+    List<Extent> rewrittenRuns = extents.subList(runs.start(), runs.end());
     List<Extent> rewrittenPatches =
         rewrittenRuns.stream()
             .flatMap(run -> snapshot.getVersion().getPatches(run).stream())

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The merge holds no lock. {@link #rebaseVersion} then carries over the batches applied
  * meanwhile, by merging their runs too and translating their ordinals.
  */
-final class RunMerger {
+final class RunMerger implements RunRewrite {
   /** The translation of one table's ordinals so far. */
   private static final class Renumbering {
     private final int keptCount;
@@ -105,18 +105,13 @@ final class RunMerger {
     mergeRuns(base, firstRunIndex);
   }
 
-  /** Returns whether {@code latest} is the base with any further batches applied. */
-  boolean canRebase(PartitionSnapshot latest) {
-    List<Extent> baseRuns = base.getVersion().runs();
-    List<Extent> latestRuns = latest.getVersion().runs();
-    // After a failed sync, the replica returns to an earlier version.
-    return latest.getVersion().state().loadVersion() >= base.getVersion().state().loadVersion()
-        && latestRuns.size() >= baseRuns.size()
-        && latestRuns.subList(0, baseRuns.size()).equals(baseRuns);
+  @Override
+  public boolean canRebase(PartitionSnapshot latest) {
+    return RunRewrite.isSuccessor(base, latest);
   }
 
-  /** Returns the content of {@code latest} in the merged runs. */
-  PartitionVersion rebaseVersion(PartitionSnapshot latest) {
+  @Override
+  public PartitionVersion rebaseVersion(PartitionSnapshot latest) {
     mergeRuns(latest, base.getRuns().size());
     PartitionVersion version = latest.getVersion();
     Map<Integer, List<Extent>> deletions = new TreeMap<>();
@@ -231,7 +226,7 @@ final class RunMerger {
   }
 
   /** Returns the rows of {@code runs} by table id. */
-  private static Map<Integer, Integer> countOrdinals(List<Run> runs) {
+  static Map<Integer, Integer> countOrdinals(List<Run> runs) {
     Map<Integer, Integer> counts = new HashMap<>();
     for (Run run : runs) {
       for (Segment segment : run.getSegments()) {

@@ -293,6 +293,10 @@ public final class PartitionSnapshot {
     return runs;
   }
 
+  public List<Segment> getPatchedSegments(Extent run) {
+    return requireNonNull(patchedSegments.get(run));
+  }
+
   public Segment getPatchSegment(Extent patch) {
     return requireNonNull(runsByExtent.get(patch)).getSegments().getFirst();
   }

@@ -8,13 +8,10 @@ import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.FileFormat;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,17 +27,10 @@ import org.slf4j.LoggerFactory;
 final class DataDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
 
-  /** Deleted files stay mapped until a garbage collection; this many or this much force one. */
-  private static final int MAX_DELETED_FILE_COUNT = 2000;
-
-  private static final long MAX_DELETED_BYTE_COUNT = 1L << 30;
-
-  private record DeletedFile(WeakReference<MemorySegment.Scope> mapping, long byteCount) {}
-
   private final Disk disk;
   private final Path directory;
   private final AtomicLong lastFileId = new AtomicLong();
-  private final List<DeletedFile> deletedFiles = new ArrayList<>();
+
   private Set<DataFile> durableFiles = new HashSet<>();
 
   DataDirectory(Disk disk, Path directory) {
@@ -120,18 +110,7 @@ final class DataDirectory {
     for (DataFile file : garbage) {
       deletionListener.accept(file);
       disk.deleteGarbage(file.getPath());
-      deletedFiles.add(
-          new DeletedFile(new WeakReference<>(file.getMemory().scope()), file.getByteCount()));
     }
-  }
-
-  /**
-   * Returns whether mappings of deleted files hold enough disk or address space to be collected.
-   */
-  boolean needsUnmapping() {
-    deletedFiles.removeIf(file -> file.mapping.refersTo(null));
-    return deletedFiles.size() > MAX_DELETED_FILE_COUNT
-        || deletedFiles.stream().mapToLong(DeletedFile::byteCount).sum() > MAX_DELETED_BYTE_COUNT;
   }
 
   /** A file that is left unmapped reads as empty, which makes each of its extents corrupt. */

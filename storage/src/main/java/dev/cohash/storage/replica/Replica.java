@@ -100,14 +100,18 @@ record Replica(PartitionSnapshot current, List<RetainedVersion> retainedVersions
   Replica removeVersionsSupersededBy(long loadVersion) {
     retainedVersions.forEach(retained -> retained.precedesPurge = true);
     long visibleVersion =
-        Stream.concat(
-                Stream.of(current.getVersion()),
-                retainedVersions.stream().map(retained -> retained.version))
+        streamVersions()
             .mapToLong(version -> version.state().loadVersion())
             .filter(version -> version <= loadVersion)
             .max()
             .orElse(0);
     return removeVersions(version -> version.state().loadVersion() < visibleVersion);
+  }
+
+  Stream<PartitionVersion> streamVersions() {
+    return Stream.concat(
+        Stream.of(current.getVersion()),
+        retainedVersions.stream().map(retained -> retained.version));
   }
 
   Replica removeVersions(Predicate<PartitionVersion> condition) {

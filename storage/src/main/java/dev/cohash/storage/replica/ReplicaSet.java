@@ -28,6 +28,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,7 @@ public final class ReplicaSet {
   private final DataDirectory directory;
   private final DamageDetector damageDetector;
   private final Quarantine quarantine;
+  private final DeletedMappings deletedMappings = new DeletedMappings();
   private long importRevision = ThreadLocalRandom.current().nextLong();
   private volatile List<PartitionVersion> durableVersions;
   private volatile boolean isManifestMissing;
@@ -343,7 +345,13 @@ public final class ReplicaSet {
       try {
         syncOrDiscardFiles(manifest);
         quarantine.linkFiles();
-        directory.saveManifest(manifest, files, damageDetector::releaseFile);
+        directory.saveManifest(
+            manifest,
+            files,
+            file -> {
+              damageDetector.releaseFile(file);
+              deletedMappings.addFile(file);
+            });
         durableVersions = manifest.versions();
         isManifestMissing = false;
         quarantine.releasePartitions(durableVersions);
@@ -391,13 +399,17 @@ public final class ReplicaSet {
   public void releaseOldVersions() {
     replicas.replaceAll(
         (_, replica) -> replica.removeExpiredVersions(leasedVersions, System.nanoTime()));
-    boolean needsUnmapping;
-    synchronized (saveLock) {
-      needsUnmapping = directory.needsUnmapping();
-    }
-    if (needsUnmapping) {
+    if (deletedMappings.checkCollection(this::listRetainedFileIds)) {
       System.gc();
     }
+  }
+
+  private Set<Long> listRetainedFileIds() {
+    return replicas.values().stream()
+        .flatMap(Replica::streamVersions)
+        .flatMap(version -> version.listExtents().stream())
+        .map(extent -> extent.file().getId())
+        .collect(Collectors.toSet());
   }
 
   /**

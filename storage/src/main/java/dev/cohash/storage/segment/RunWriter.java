@@ -3,7 +3,6 @@ package dev.cohash.storage.segment;
 import static dev.cohash.storage.segment.PackedLongs.BLOCK_ROW_COUNT;
 
 import com.google.common.primitives.ImmutableIntArray;
-import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
@@ -28,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * directory  = segmentCount:i32 segment* [from format version 3, for each stream: crc32:i32]
  * segment    = kind:u8 rowCount:i32 firstStreamOffset:i64 streamCount:i16 tailSize:i32
  *              streamEntry* tail
- * tail       = layout [for the kind BUCKETED: the first row of each bucket, and rowCount, as i32]
+ * tail       = layout [from format version 6, unless it is 0: tombstoneCount:i32]
+ *              [for the kind BUCKETED: the first row of each bucket, and rowCount, as i32]
  * streamEntry = endOffset:i64 crc32c:i32 encoding:u8 hasNulls:u8 parentColumn:i16
  * </pre>
  *
@@ -81,7 +81,7 @@ public final class RunWriter {
       int rowCount,
       long offset,
       List<Stream> streams,
-      ImmutableIntArray bucketStarts) {}
+      ImmutableIntArray tail) {}
 
   private final ByteOutput output;
   private final long runStart;
@@ -130,14 +130,28 @@ public final class RunWriter {
     run.finishRun();
   }
 
-  /** Appends rows in bucket order. {@code bucketStarts} ends with the row count. */
-  public void writeBucketedSegment(TableLayout layout, int[] bucketStarts, SegmentSource source) {
+  /**
+   * Appends the rows of a replica.
+   *
+   * @param bucketStarts ends with {@code rowCount}; empty unless the rows are in bucket order
+   * @param tombstoneCount see {@link Segment#readTombstoneCount}
+   */
+  public void writeSortedSegment(
+      TableLayout layout,
+      int rowCount,
+      int[] bucketStarts,
+      int tombstoneCount,
+      SegmentSource source) {
+    ImmutableIntArray.Builder tail = ImmutableIntArray.builder();
+    if (tombstoneCount > 0) {
+      tail.add(tombstoneCount);
+    }
     writeSegment(
-        SegmentKind.BUCKETED,
+        bucketStarts.length == 0 ? SegmentKind.STORED : SegmentKind.BUCKETED,
         layout,
-        bucketStarts[Buckets.COUNT],
+        rowCount,
         source,
-        ImmutableIntArray.copyOf(bucketStarts));
+        tail.addAll(bucketStarts).build());
   }
 
   private void writeSegment(
@@ -145,7 +159,7 @@ public final class RunWriter {
       TableLayout layout,
       int rowCount,
       SegmentSource source,
-      ImmutableIntArray bucketStarts) {
+      ImmutableIntArray tail) {
     if (rowCount == 0) {
       return;
     }
@@ -168,7 +182,7 @@ public final class RunWriter {
       ColumnSource entries = source.openColumn(TableLayout.KEY_INDEX_COLUMN);
       streams.add(writeStream(DataType.BIGINT, TableLayout.NONE, rowCount, entries, buffer));
     }
-    segments.add(new SegmentEntry(kind, layout, rowCount, offset, streams, bucketStarts));
+    segments.add(new SegmentEntry(kind, layout, rowCount, offset, streams, tail));
   }
 
   public boolean isEmpty() {
@@ -183,8 +197,7 @@ public final class RunWriter {
       output.writeByte(segment.kind.ordinal()).writeInt(segment.rowCount).writeLong(segment.offset);
       output
           .writeShort(segment.streams.size())
-          .writeInt(
-              segment.layout.getEncodedSize() + segment.bucketStarts.length() * Integer.BYTES);
+          .writeInt(segment.layout.getEncodedSize() + segment.tail.length() * Integer.BYTES);
       for (Stream stream : segment.streams) {
         output
             .writeLong(stream.endOffset)
@@ -193,7 +206,7 @@ public final class RunWriter {
         output.writeByte(stream.hasNulls ? 1 : 0).writeShort(stream.parentColumn);
       }
       segment.layout.writeLayout(output);
-      segment.bucketStarts.forEach(output::writeInt);
+      segment.tail.forEach(output::writeInt);
     }
     for (SegmentEntry segment : segments) {
       segment.streams.forEach(stream -> output.writeInt((int) (stream.checksum >>> Integer.SIZE)));

@@ -133,6 +133,28 @@ public final class Segment {
     return memory.get(INT, getDirectoryEnd() - (Buckets.COUNT + 1L - bucketIndex) * Integer.BYTES);
   }
 
+  /** Returns each {@link #getBucketStart}, or nothing if the segment has no buckets. */
+  public int[] listBucketStarts() {
+    return IntStream.range(0, isBucketed() ? Buckets.COUNT + 1 : 0)
+        .map(this::getBucketStart)
+        .toArray();
+  }
+
+  /** Returns how many rows were already deleted when the segment was written. */
+  public int readTombstoneCount() {
+    long countOffset = getLayoutOffset() + readOwnLayout().getEncodedSize();
+    long bucketByteCount = isBucketed() ? (Buckets.COUNT + 1L) * Integer.BYTES : 0;
+    return countOffset + bucketByteCount < getDirectoryEnd() ? memory.get(INT, countOffset) : 0;
+  }
+
+  /** Returns the size of this segment's own streams that patches have replaced. */
+  public long measureReplacedBytes() {
+    return IntStream.range(0, Math.min(columnCount, patches.length))
+        .filter(index -> patches[index] != null)
+        .mapToLong(index -> getStream(index).byteSize())
+        .sum();
+  }
+
   public int getRowCount() {
     return memory.get(INT, offset + ROW_COUNT_OFFSET);
   }
@@ -182,11 +204,14 @@ public final class Segment {
   }
 
   public TableLayout readLayout() {
-    TableLayout layout =
-        TableLayout.readLayout(
-            Bytes.wrapMemory(
-                memory.asSlice(getLayoutOffset(), getDirectoryEnd() - getLayoutOffset())));
-    return widestPatch == null ? layout : layout.addColumns(widestPatch.readLayout());
+    return widestPatch == null
+        ? readOwnLayout()
+        : readOwnLayout().addColumns(widestPatch.readLayout());
+  }
+
+  private TableLayout readOwnLayout() {
+    return TableLayout.readLayout(
+        Bytes.wrapMemory(memory.asSlice(getLayoutOffset(), getDirectoryEnd() - getLayoutOffset())));
   }
 
   /** Returns the parent's column from which a column is read, or {@link TableLayout#NONE}. */
@@ -202,7 +227,8 @@ public final class Segment {
 
   public boolean hasWideValues(int columnIndex) {
     Segment source = getSource(columnIndex);
-    return columnIndex < source.columnCount
+    return columnIndex >= 0
+        && columnIndex < source.columnCount
         && source.getEncoding(columnIndex) == ColumnEncoding.DECIMAL_TEXT;
   }
 

@@ -47,6 +47,13 @@ public record DeletedRows(List<DeletionSet> storedSets, Bitmap unstoredRows) {
     return count;
   }
 
+  /** Returns about how many stored deletions in a range belong to 64 consecutive ones. */
+  public int estimateClusteredRows(int start, int end) {
+    return storedSets.stream()
+        .mapToInt(set -> set.estimateClusteredBefore(end) - set.estimateClusteredBefore(start))
+        .sum();
+  }
+
   public Bitmap copyToBitmap() {
     Bitmap rows = Bitmap.createUnion(unstoredRows);
     storedSets.forEach(set -> set.forEachWord(rows::setBits));

@@ -35,6 +35,9 @@ public final class DeletionSet {
   /** The number of set bits before each group, and in all. */
   private final int[] groupRanks;
 
+  /** The number of words without a clear bit before each group, and in all. */
+  private final int[] fullWordRanks;
+
   /** Reads all of {@code memory}, whose checksum the caller verifies afterward. */
   public DeletionSet(MemorySegment memory, PageChecksums pages) {
     this.memory = memory;
@@ -45,16 +48,21 @@ public final class DeletionSet {
     int groupCount = Math.ceilDiv(entryCount, GROUP_ENTRY_COUNT);
     groupStarts = new int[groupCount + 1];
     groupRanks = new int[groupCount + 1];
+    fullWordRanks = new int[groupCount + 1];
     int rank = 0;
+    int fullWordCount = 0;
     for (int entry = 0; entry < entryCount; entry++) {
       if (entry % GROUP_ENTRY_COUNT == 0) {
         groupStarts[entry / GROUP_ENTRY_COUNT] = readWordIndex(entry);
         groupRanks[entry / GROUP_ENTRY_COUNT] = rank;
+        fullWordRanks[entry / GROUP_ENTRY_COUNT] = fullWordCount;
       }
       rank += Long.bitCount(readWord(entry));
+      fullWordCount += readWord(entry) == -1L ? 1 : 0;
     }
     groupStarts[groupCount] = readWordIndex(entryCount - 1) + 1;
     groupRanks[groupCount] = rank;
+    fullWordRanks[groupCount] = fullWordCount;
   }
 
   /** Returns the bytes that {@link #writeSet} writes. */
@@ -109,6 +117,17 @@ public final class DeletionSet {
       rank += Long.bitCount(readWord(entry) & mask);
     }
     return totalCount - rank;
+  }
+
+  /** Returns about how many ordinals below {@code ordinal} are in words without a clear bit. */
+  int estimateClusteredBefore(int ordinal) {
+    int wordIndex = ordinal >>> 6;
+    int lastGroup = groupStarts.length - 1;
+    return Long.SIZE
+        * fullWordRanks[
+            wordIndex >= groupStarts[lastGroup] - 1
+                ? lastGroup
+                : TableSnapshot.findRange(groupStarts, wordIndex)];
   }
 
   /** Passes the words from {@code firstWordIndex} to {@code lastWordIndex} to {@code range}. */

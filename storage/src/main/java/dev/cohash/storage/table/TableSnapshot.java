@@ -262,6 +262,10 @@ public final class TableSnapshot {
     return new TableSnapshot(List.of(segments), deletedRows.addRows(liveRows), parent);
   }
 
+  public TableSnapshot restoreDeletedRows() {
+    return new TableSnapshot(List.of(segments), DeletedRows.NONE, parent);
+  }
+
   /** Returns this table with only {@code rows} live. */
   public TableSnapshot selectRows(Bitmap rows) {
     return new TableSnapshot(
