@@ -134,8 +134,11 @@ public final class QueryService {
 
   private void openResponder(Address sender, Poll poll, Assignment assignment) {
     int byteCount = assignment.task().fragment().length;
+    // A write would occupy the pool for fragments for minutes.
     MemoryPool pool =
-        byteCount <= fragmentPool.getAvailableBytes() ? fragmentPool : backend.getMemoryPool();
+        !assignment.task().isWrite() && byteCount <= fragmentPool.getAvailableBytes()
+            ? fragmentPool
+            : backend.getMemoryPool();
     ResultMemory memory =
         new ResultMemory(
             pool,

@@ -348,10 +348,17 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
                       .deferAggregation()
                       .map(rows -> Engine.prepareFragment(rows, replicated, context))
                       .orElseGet(prepared));
+      // Unlike the suppliers above, it keeps no second copy of the packed inputs.
       write =
           task.write() == null
               ? null
-              : requireNonNull(writes).prepareWrite(task.write(), replicated, prepared, context);
+              : requireNonNull(writes)
+                  .prepareWrite(
+                      task.write(),
+                      replicated,
+                      Suppliers.memoize(
+                          () -> Engine.prepareFragment(decodeFragment(task), replicated, context)),
+                      context);
     }
 
     @Override
