@@ -9,6 +9,8 @@ import static dev.cohash.common.plan.Expressions.createDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.common.WorkCounter;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.AggregateCall;
@@ -27,10 +29,12 @@ import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +102,32 @@ class EngineTest {
     ExecutionContext context =
         ExecutionContext.createSerial(() -> pollCount.incrementAndGet() > 100, 1 << 26);
     assertFailsWith(SqlState.QUERY_CANCELED, () -> Engine.executePlan(join, List.of(), context));
+  }
+
+  /** A slow execution passes more of the checkpoints that a timer causes. */
+  @Test
+  void countsWorkByRowsAndNotByTime() {
+    BooleanSupplier slowCheck =
+        () -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(6));
+          return false;
+        };
+    long chunkCount = countSortChunks(100_000, () -> false);
+    assertThat(countSortChunks(100_000, slowCheck)).isEqualTo(chunkCount);
+    assertThat(countSortChunks(400_000, () -> false)).isGreaterThan(2 * chunkCount);
+  }
+
+  private static long countSortChunks(int rowCount, BooleanSupplier cancellation) {
+    PlanNode sort =
+        new PlanNode.Sort(
+            createSequence(VALUE, rowCount), List.of(new SortKey(VALUE, true, false)));
+    WorkCounter counter = new WorkCounter();
+    var _ =
+        counter.runCounted(
+            () ->
+                Engine.executePlan(
+                    sort, List.of(), ExecutionContext.createSerial(cancellation, 1 << 26)));
+    return counter.getChunkCount();
   }
 
   @Test

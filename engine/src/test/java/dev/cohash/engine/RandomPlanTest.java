@@ -17,6 +17,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.engine.fused.LoopTiering;
 import dev.cohash.engine.operator.UnitSource;
+import dev.cohash.engine.profile.OperatorProfiler;
 import dev.cohash.storage.kernel.DecodingWorkload;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import java.nio.file.Path;
@@ -36,6 +37,8 @@ class RandomPlanTest {
 
   /** Has several morsels of each kind, and lines that arrived after their orders. */
   private static final int LARGE_PARTITION = 5;
+
+  private static final ScopedValue<OperatorProfiler> PROFILER = ScopedValue.newInstance();
 
   private static TestDatabase database;
 
@@ -66,6 +69,18 @@ class RandomPlanTest {
   @Test
   void matchesReferenceOnArbitraryPlans() {
     checkPlans(PLAN_COUNT, SMALL_PARTITIONS, plans -> plans.createPlan(4));
+  }
+
+  @Test
+  void matchesReferenceWhileOperatorsAreProfiled() {
+    OperatorProfiler profiler = OperatorProfiler.createProfiler(true);
+    ScopedValue.where(PROFILER, profiler)
+        .run(
+            () -> {
+              checkPlans(PLAN_COUNT / 4, SMALL_PARTITIONS, plans -> plans.createPlan(4));
+              checkPlans(PLAN_COUNT / 8, SMALL_PARTITIONS, RandomPlanTest::createParentJoins);
+            });
+    assertThat(profiler.listProfiles()).anyMatch(operator -> operator.rowCount() > 0);
   }
 
   @Test
@@ -253,7 +268,9 @@ class RandomPlanTest {
                                 node instanceof PlanNode.Scan scan && scan.tableId() == table.id()))
                 .toList(),
             List.of());
-    ExecutionContext context = ExecutionContext.createSerial(() -> false, 1L << 30);
+    ExecutionContext context =
+        ExecutionContext.createSerial(() -> false, 1L << 30)
+            .withProfiler(PROFILER.orElse(OperatorProfiler.DISABLED));
     return Engine.prepareFragment(
         Engine.optimizeFragment(fragment),
         database.getSnapshot(REPLICATED_PARTITION_INDEX),
