@@ -19,8 +19,8 @@ import java.util.TreeMap;
 /**
  * What the system views say about the measured part of a run.
  *
- * @param queries the rows of {@code cohash.queries}, each with the end of its last round and the
- *     start of its first round on all data, if it has them
+ * @param queries the rows of {@code cohash.queries}, each with the start of its first round on all
+ *     data, and if such a round has finished, the end of its last round
  * @param rounds the rows of {@code cohash.query_rounds}
  * @param machines for each machine with nodes, its core count and the growth of its times
  */
@@ -30,7 +30,8 @@ public record RunTimings(List<Row> queries, List<Row> rounds, List<Row> machines
       """
       SELECT planning_ms, q.elapsed_ms,
         min(start_ms) FILTER (WHERE scope = 'all') AS full_start_ms,
-        max(start_ms + r.elapsed_ms) FILTER (WHERE NOT canceled) AS rounds_end_ms
+        CASE WHEN bool_or(scope = 'all' AND NOT canceled)
+          THEN max(start_ms + r.elapsed_ms) FILTER (WHERE NOT canceled) END AS rounds_end_ms
       FROM cohash.queries q LEFT JOIN cohash.query_rounds r USING (query_id)
       WHERE query_id > ? AND state <> 'running'
       GROUP BY query_id, planning_ms, q.elapsed_ms""";

@@ -1,9 +1,11 @@
 package dev.cohash.bench.peak;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -18,6 +20,7 @@ import java.util.TreeMap;
 /** Lists the answers of a run that were not useful, by cause. */
 final class UselessAnswers {
   private static final int MAX_NAME_COUNT = 4;
+  private static final int MAX_CAUSE_CHARS = 90;
   private static final double MAX_SMALL_SHARE = 0.02;
   private static final double MIN_NEARLY_COMPLETE_SHARE = 0.95;
 
@@ -45,7 +48,10 @@ final class UselessAnswers {
   private static String describeCause(Outcome outcome) {
     LabeledAnswer answer = outcome.query().answer();
     if (answer == null) {
-      return "Failed with SQLSTATE " + outcome.query().getSqlState();
+      String firstLine = requireNonNull(outcome.query().error()).lines().findFirst().orElseThrow();
+      // The numbers after the SQLSTATE differ between errors of one cause.
+      return Ascii.truncate(
+          "Failed: " + firstLine.replaceAll("(?<=\\s)\\d[\\d.]*", "N"), MAX_CAUSE_CHARS, "...");
     }
     if (outcome.isLate()) {
       return "Late";

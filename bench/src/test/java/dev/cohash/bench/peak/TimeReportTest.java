@@ -16,7 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class TimeReportTest {
   private static final QueryRecord REFUSED_QUERY =
-      new QueryRecord("top_products", "", 0, 400_000_000, 0, null, "53000 too few partitions");
+      new QueryRecord(
+          "top_products", "", 0, 400_000_000, 0, null, "53000 only 3 partitions responded");
 
   private static final String ROUND =
       "scope=all node_count=10 elapsed_ms=310 reached_half_ms=1 reached_90_ms=2 reached_last_ms=4 "
@@ -66,7 +67,7 @@ class TimeReportTest {
   void countsUselessAnswersByCause() {
     Outcome refused = new Outcome(REFUSED_QUERY, null, true);
     assertThat(removePadding(UselessAnswers.formatCauses(List.of(refused, refused)).toString()))
-        .contains("| Failed with SQLSTATE 53000 | 2 | top_products (2) |");
+        .contains("| Failed: 53000 only N partitions responded | 2 | top_products (2) |");
   }
 
   private static RecordedRun createRun(RunTimings timings) {
