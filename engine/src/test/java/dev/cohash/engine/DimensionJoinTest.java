@@ -171,7 +171,17 @@ class DimensionJoinTest {
     }
     PlanNode join =
         random.nextInt(3) == 0 ? joinByColumn(left, right, "alias") : plans.createJoin(left, right);
-    return random.nextBoolean() ? join : plans.createAggregate(join);
+    return switch (random.nextInt(4)) {
+      case 0 -> plans.createAggregate(join);
+      case 1 ->
+          new PlanNode.Aggregate(
+              join,
+              join.getOutputs().stream()
+                  .filter(output -> !output.name().equals("sale_id") && random.nextInt(3) == 0)
+                  .toList(),
+              List.of());
+      default -> join;
+    };
   }
 
   private PlanNode joinByColumn(PlanNode left, PlanNode right, String name) {

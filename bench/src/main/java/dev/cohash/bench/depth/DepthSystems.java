@@ -43,6 +43,8 @@ final class DepthSystems implements AutoCloseable {
     }
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET cohash.deadline = '10min'");
+      // Only then do the plans compute the statistics for intervals, as an analyst's do.
+      statement.execute("SET cohash.answer_mode = 'best_effort'");
     }
     Path file = getCluster().getDirectory().resolve(options.getReferenceFileName());
     boolean isReferenceLoaded = Files.exists(file);

@@ -19,9 +19,15 @@ public final class TextDictionary {
   private final byte[] bytes;
   private final int[] offsets;
   private final int entryCount;
+  private final boolean isCanonical;
 
   /** Takes ownership of the arrays. Entry i is {@code bytes[offsets[i], offsets[i + 1])}. */
   public TextDictionary(byte[] bytes, int[] offsets, int entryCount) {
+    this(bytes, offsets, entryCount, false);
+  }
+
+  TextDictionary(byte[] bytes, int[] offsets, int entryCount, boolean isCanonical) {
+    this.isCanonical = isCanonical;
     this.bytes = bytes;
     this.offsets = offsets;
     this.entryCount = entryCount;
@@ -29,6 +35,14 @@ public final class TextDictionary {
 
   public int getEntryCount() {
     return entryCount;
+  }
+
+  /**
+   * Returns whether the entries are distinct, and their arrays are never reused. A consumer may
+   * then compare and keep codes instead of strings.
+   */
+  public boolean isCanonical() {
+    return isCanonical;
   }
 
   /** Returns the backing array, which the caller must not modify. */

@@ -14,6 +14,13 @@ public final class TextInterner {
 
   private static final int MIN_SLOT_COUNT = 16;
 
+  /**
+   * With more slots, a lookup misses the L2 cache three times in a row unless they are prefetched.
+   */
+  private static final int MAX_CACHED_SLOT_COUNT = 1 << 15;
+
+  private static final int PREFETCH_BATCH_SIZE = 256;
+
   private final ArrayAllocator allocator;
   private byte[] bytes = {};
   private int[] offsets = {0};
@@ -52,10 +59,16 @@ public final class TextInterner {
     return dictionary;
   }
 
-  /** Returns the strings by id, in arrays of {@link #countCopiedBytes} bytes. */
+  /**
+   * Returns the strings by id, canonical unless some are unindexed, in arrays of {@link
+   * #countCopiedBytes} bytes.
+   */
   public TextDictionary copyDictionary() {
     return new TextDictionary(
-        Arrays.copyOf(bytes, getByteCount()), Arrays.copyOf(offsets, entryCount + 1), entryCount);
+        Arrays.copyOf(bytes, getByteCount()),
+        Arrays.copyOf(offsets, entryCount + 1),
+        entryCount,
+        indexedCount == entryCount);
   }
 
   public long countCopiedBytes() {
@@ -83,7 +96,55 @@ public final class TextInterner {
    * Returns the id of {@code sourceBytes[start, end)}. If absent, it is added or -1 is returned.
    */
   public int resolveId(byte[] sourceBytes, int start, int end, boolean insertsAbsent) {
-    int hash = (int) (TextDictionary.hashBytes(sourceBytes, start, end) >>> 32);
+    return resolveHashedId(
+        sourceBytes,
+        start,
+        end,
+        (int) (TextDictionary.hashBytes(sourceBytes, start, end) >>> 32),
+        insertsAbsent);
+  }
+
+  /** Like {@link #resolveId} for each of {@code codes}, in order, and faster for many strings. */
+  public void resolveIds(
+      TextDictionary source, int[] codes, int count, boolean insertsAbsent, int[] ids) {
+    int[] hashes = new int[Math.min(count, PREFETCH_BATCH_SIZE)];
+    int[] positions = new int[hashes.length];
+    for (int start = 0; start < count; start += PREFETCH_BATCH_SIZE) {
+      int batchSize = Math.min(count - start, PREFETCH_BATCH_SIZE);
+      for (int index = 0; index < batchSize; index++) {
+        hashes[index] = (int) (source.hashEntry(codes[start + index]) >>> 32);
+      }
+      if (slotMask >= MAX_CACHED_SLOT_COUNT && bytes.length > 0) {
+        prefetchEntries(hashes, batchSize, positions);
+      }
+      for (int index = 0; index < batchSize; index++) {
+        int code = codes[start + index];
+        ids[start + index] =
+            resolveHashedId(
+                source.getBytes(),
+                source.getStart(code),
+                source.getEnd(code),
+                hashes[index],
+                insertsAbsent);
+      }
+    }
+  }
+
+  /** Loads the entry in the home slot of each hash, in loops whose cache misses overlap. */
+  private void prefetchEntries(int[] hashes, int count, int[] positions) {
+    for (int index = 0; index < count; index++) {
+      positions[index] = (int) slots[hashes[index] & slotMask];
+    }
+    for (int index = 0; index < count; index++) {
+      positions[index] = offsets[positions[index]];
+    }
+    for (int index = 0; index < count; index++) {
+      positions[index] = bytes[positions[index] - Integer.signum(positions[index])];
+    }
+  }
+
+  private int resolveHashedId(
+      byte[] sourceBytes, int start, int end, int hash, boolean insertsAbsent) {
     int slot = hash & slotMask;
     for (; slots[slot] != 0; slot = (slot + 1) & slotMask) {
       int id = (int) slots[slot] - 1;

@@ -21,6 +21,9 @@ import java.math.BigDecimal;
 final class ExactSumAccumulator implements AdditiveAccumulator {
   private static final double MAX_UNCHECKED_MAGNITUDE = 0x1p62;
 
+  /** The sum of 2^26 such values is unchecked. */
+  private static final double MAX_UNMEASURED_MAGNITUDE = 0x1p36;
+
   private final DataType inputType;
   private final DataType outputType;
   private final ExecutionLimits limits;
@@ -105,7 +108,6 @@ final class ExactSumAccumulator implements AdditiveAccumulator {
       return;
     }
     emptyGroups.markRows(rows, longs.nulls());
-    maxMagnitude += LongValues.getMaxMagnitude(longs) * rows.rowCount();
     long[] values = longs.values();
     if (longs.nulls() != null) {
       nonNullValues = limits.growArray(nonNullValues, rows.rowCount());
@@ -113,11 +115,26 @@ final class ExactSumAccumulator implements AdditiveAccumulator {
           .packField(values, longs.nulls(), 0, 0, 0, 0, rows.rowCount(), nonNullValues);
       values = nonNullValues;
     }
+    LongVector bounded =
+        boundValues(
+            new LongVector(values, null, Math.min(longs.min(), 0), Math.max(longs.max(), 0)), rows);
+    maxMagnitude += LongValues.getMaxMagnitude(bounded) * rows.rowCount();
     if (maxMagnitude < MAX_UNCHECKED_MAGNITUDE) {
-      sums.addValues(rows, values, Math.max(Math.abs(longs.min()), Math.abs(longs.max())));
+      sums.addValues(rows, values, Math.max(Math.abs(bounded.min()), Math.abs(bounded.max())));
     } else {
       addChecked(rows, values);
     }
+  }
+
+  /**
+   * Measures the values if their declared bounds would soon need checked additions. With heavy
+   * tails, the bound of a product of columns exceeds its values by orders of magnitude.
+   */
+  private LongVector boundValues(LongVector values, GroupedRows rows) {
+    return LongValues.getMaxMagnitude(values) > MAX_UNMEASURED_MAGNITUDE
+            && maxMagnitude < MAX_UNCHECKED_MAGNITUDE
+        ? LongValues.tightenBounds(values, rows.rowCount())
+        : values;
   }
 
   private void addChecked(GroupedRows rows, long[] values) {

@@ -23,7 +23,7 @@ final class FirstValueAccumulator implements Accumulator {
   FirstValueAccumulator(DataType type, ExecutionLimits limits) {
     this.type = type;
     this.limits = limits;
-    values = new ColumnAppender(type, limits);
+    values = new ColumnAppender(type, true, limits);
   }
 
   @Override

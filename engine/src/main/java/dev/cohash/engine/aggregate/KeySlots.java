@@ -10,6 +10,7 @@ import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Codes;
 import dev.cohash.engine.column.ColumnSource;
+import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
@@ -165,7 +166,7 @@ final class KeySlots {
     long[] values = new long[digits.length];
     if (domain.dictionary instanceof long[] entries) {
       Arrays.setAll(values, index -> entries[digits[index]]);
-      return new LongVector(values, nulls, entries[0], entries[entries.length - 1]);
+      return LongValues.tightenBounds(new LongVector(values, nulls), values.length);
     }
     Kernels.getCurrent().widenInts(digits, domain.min, digits.length, values);
     return new LongVector(values, nulls, domain.min, domain.max);

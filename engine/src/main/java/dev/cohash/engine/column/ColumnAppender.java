@@ -25,6 +25,7 @@ public final class ColumnAppender {
   private final TextInterner interner;
   private final TextTranslator translator;
   private final ArraySizes arrays;
+  private final boolean adoptsDictionaries;
   private int rowCount;
   private boolean hasNulls;
   private boolean isBoxed;
@@ -37,7 +38,16 @@ public final class ColumnAppender {
   private int[] translatedCodes = {};
   private @Nullable Object[] objects = {};
 
+  /** The dictionary of all {@link #codes}, if it is not the interner's. */
+  private @Nullable TextDictionary adopted;
+
   public ColumnAppender(DataType type, ExecutionLimits limits) {
+    this(type, false, limits);
+  }
+
+  /** If it {@code adoptsDictionaries}, the result's dictionary may be far larger than its rows. */
+  public ColumnAppender(DataType type, boolean adoptsDictionaries, ExecutionLimits limits) {
+    this.adoptsDictionaries = adoptsDictionaries;
     this.type = type;
     this.limits = limits;
     arrays = new ArraySizes(limits);
@@ -83,7 +93,12 @@ public final class ColumnAppender {
       case TextVector vector -> {
         codes = limits.growArray(codes, totalCount);
         translatedCodes = limits.growArray(translatedCodes, addedCount);
-        System.arraycopy(storeTexts(vector, addedCount), 0, codes, rowCount, addedCount);
+        System.arraycopy(
+            adoptDictionary(vector.dictionary()) ? vector.codes() : storeTexts(vector, addedCount),
+            0,
+            codes,
+            rowCount,
+            addedCount);
       }
       case LongVector _, ObjectVector _ -> boxRows(source, rowCount, addedCount);
     }
@@ -111,7 +126,8 @@ public final class ColumnAppender {
       return new ObjectVector(objects, outputNulls);
     }
     if (type.kind().isText()) {
-      return new TextVector(codes, outputNulls, interner.getDictionary());
+      return new TextVector(
+          codes, outputNulls, adopted != null ? adopted : interner.getDictionary());
     }
     if (type.kind().isFloatingPoint()) {
       return new DoubleVector(doubles, outputNulls);
@@ -119,6 +135,21 @@ public final class ColumnAppender {
     return min <= max
         ? new LongVector(longs, outputNulls, min, max)
         : new LongVector(longs, outputNulls, 0, 0);
+  }
+
+  /** Returns whether codes of {@code dictionary} can be stored. If not, all stored ones are ids. */
+  @SuppressWarnings("ReferenceEquality") // Codes are comparable only within one instance.
+  private boolean adoptDictionary(TextDictionary dictionary) {
+    if (rowCount == 0) {
+      adopted =
+          adoptsDictionaries && TextTranslator.isWorthAdopting(dictionary) ? dictionary : null;
+    } else if (adopted != null && adopted != dictionary) {
+      for (int row = 0; row < rowCount; row++) {
+        codes[row] = hasNulls && nulls[row] ? 0 : interner.resolveId(adopted, codes[row], true);
+      }
+      adopted = null;
+    }
+    return adopted != null;
   }
 
   /** Returns the id of each row. If the first rows are all new, the others are not hashed. */

@@ -19,7 +19,7 @@ public interface ColumnSource {
     return null;
   }
 
-  /** Returns the same column as codes, or null unless it is computed from a table of results. */
+  /** Returns the same column as codes, or null unless it comes from a table of values. */
   default @Nullable Codes findCodes(int columnIndex) {
     return null;
   }

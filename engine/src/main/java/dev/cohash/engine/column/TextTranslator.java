@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class TextTranslator {
   private static final int UNKNOWN = -2;
 
+  /** In the cache: the code is among those that the current chunk will resolve. */
+  private static final int PENDING = -3;
+
   /** Resetting a cache entry costs about this many times less than hashing a string. */
   private static final int CACHE_RESET_RATIO = 64;
 
@@ -27,6 +30,8 @@ public final class TextTranslator {
   private final boolean insertsAbsent;
   private @Nullable TextDictionary dictionary;
   private int[] idsByCode = {};
+  private int[] pendingCodes = {};
+  private int[] pendingIds = {};
   private boolean isCacheValid;
   private boolean isCacheComplete;
   private boolean isIdentity;
@@ -40,6 +45,11 @@ public final class TextTranslator {
     this.insertsAbsent = insertsAbsent;
   }
 
+  /** Returns whether keeping the codes of {@code dictionary} is better than translating them. */
+  public static boolean isWorthAdopting(TextDictionary dictionary) {
+    return dictionary.isCanonical() && dictionary.getEntryCount() > MAX_EAGER_ENTRY_COUNT;
+  }
+
   /** Returns the id of each row, in {@code buffer} or the vector's own array; any id for NULL. */
   public int[] translateCodes(TextVector vector, int rowCount, int[] buffer) {
     TextDictionary source = vector.dictionary();
@@ -48,34 +58,66 @@ public final class TextTranslator {
     if (isIdentity) {
       return codes;
     }
-    if (isCacheValid && vector.nulls() == null) {
-      Chunks.gatherInts(idsByCode, codes, rowCount, buffer);
+    boolean[] nulls = vector.nulls();
+    if (isCacheValid && source.getEntryCount() > 0) {
+      gatherIds(codes, nulls, rowCount, buffer);
       if (isCacheComplete || Kernels.getCurrent().combineBits(buffer, rowCount) >= 0) {
         return buffer;
       }
     }
-    boolean[] nulls = vector.nulls();
-    int[] cache = idsByCode;
-    boolean usesCache = isCacheValid;
-    for (int row = 0; row < rowCount; row++) {
-      int id = 0;
-      if (nulls == null || !nulls[row]) {
-        id = usesCache ? cache[codes[row]] : UNKNOWN;
-        if (id == UNKNOWN) {
-          id = resolveId(source, codes[row]);
-        }
-      }
-      buffer[row] = id;
+    if (pendingCodes.length < rowCount) {
+      pendingCodes = new int[rowCount];
+      pendingIds = new int[rowCount];
+    }
+    if (isCacheValid && source.getEntryCount() > 0) {
+      resolveUnknownCodes(source, codes, rowCount, buffer);
+      gatherIds(codes, nulls, rowCount, buffer);
+    } else {
+      resolveRows(source, codes, nulls, rowCount, buffer);
     }
     return buffer;
   }
 
-  private int resolveId(TextDictionary source, int code) {
-    int id = interner.resolveId(source, code, insertsAbsent);
-    if (isCacheValid) {
-      idsByCode[code] = id;
+  /** A NULL row gets the id 0. */
+  private void gatherIds(int[] codes, boolean @Nullable [] nulls, int rowCount, int[] ids) {
+    if (nulls == null) {
+      Chunks.gatherInts(idsByCode, codes, rowCount, ids);
+      return;
     }
-    return id;
+    Kernels kernels = Kernels.getCurrent();
+    kernels.replaceFlagged(codes, nulls, 0, rowCount, ids);
+    kernels.gatherInts(idsByCode, ids, rowCount, ids);
+    kernels.replaceFlagged(ids, nulls, 0, rowCount, ids);
+  }
+
+  /** Caches the id of each code whose element of {@code ids} is unknown. */
+  private void resolveUnknownCodes(TextDictionary source, int[] codes, int rowCount, int[] ids) {
+    int negativeCount = Chunks.selectUnmatchedRows(ids, rowCount, pendingIds);
+    int pendingCount = 0;
+    for (int index = 0; index < negativeCount; index++) {
+      int code = codes[pendingIds[index]];
+      if (idsByCode[code] == UNKNOWN) {
+        idsByCode[code] = PENDING;
+        pendingCodes[pendingCount++] = code;
+      }
+    }
+    interner.resolveIds(source, pendingCodes, pendingCount, insertsAbsent, pendingIds);
+    for (int index = 0; index < pendingCount; index++) {
+      idsByCode[pendingCodes[index]] = pendingIds[index];
+    }
+  }
+
+  private void resolveRows(
+      TextDictionary source, int[] codes, boolean @Nullable [] nulls, int rowCount, int[] ids) {
+    int valueCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      pendingCodes[valueCount] = codes[row];
+      valueCount += nulls != null && nulls[row] ? 0 : 1;
+    }
+    interner.resolveIds(source, pendingCodes, valueCount, insertsAbsent, pendingIds);
+    for (int row = 0, index = 0; row < rowCount; row++) {
+      ids[row] = nulls != null && nulls[row] ? 0 : pendingIds[index++];
+    }
   }
 
   private void prepareCache(TextDictionary source, int rowCount) {
@@ -108,9 +150,9 @@ public final class TextTranslator {
   /** Translates all entries in order. For an interner's first dictionary, the ids are the codes. */
   private void completeCache(TextDictionary source) {
     isCacheComplete = true;
-    isIdentity = true;
-    for (int code = 0; code < source.getEntryCount(); code++) {
-      isIdentity &= resolveId(source, code) == code;
-    }
+    int[] codes = new int[source.getEntryCount()];
+    Arrays.setAll(codes, code -> code);
+    interner.resolveIds(source, codes, codes.length, insertsAbsent, idsByCode);
+    isIdentity = Arrays.equals(codes, 0, codes.length, idsByCode, 0, codes.length);
   }
 }

@@ -4,6 +4,7 @@ import dev.cohash.common.memory.MemoryCache;
 import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.storage.table.TableSnapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the live row of a table that has a key. NULL matches nothing. Immutable. */
 public sealed interface KeyIndex permits DirectKeyIndex, PerfectHashIndex {
@@ -17,6 +18,11 @@ public sealed interface KeyIndex permits DirectKeyIndex, PerfectHashIndex {
    * present.
    */
   boolean findOrdinals(ColumnSource keys, int rowCount, Buffers buffers, int[] ordinals);
+
+  /** Returns the keys by ordinal, if they are one column of sparse longs. */
+  default long @Nullable [] findSparseKeys() {
+    return null;
+  }
 
   /**
    * Returns the index of {@code columns}, which are text or have a long encoding of all values. A

@@ -9,6 +9,7 @@ import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Indexes any keys without collisions, as PTHash does (Pibiri and Trani, 2021). A hash selects a
@@ -62,6 +63,13 @@ final class PerfectHashIndex implements KeyIndex {
       }
     }
     return Kernels.getCurrent().combineBits(ordinals, rowCount) >= 0;
+  }
+
+  @Override
+  public long @Nullable [] findSparseKeys() {
+    return columns.size() == 1 && columns.getFirst() instanceof KeyColumn.Longs longs
+        ? longs.values()
+        : null;
   }
 
   private void computeSlots(long[] hashes, int rowCount, int[] slots) {

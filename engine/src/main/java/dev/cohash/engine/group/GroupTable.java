@@ -127,6 +127,11 @@ public final class GroupTable {
   public GroupRuns insertKeys(ColumnSource keys, int chunkRowCount) {
     // Without key columns every group stays 0, and one row suffices to create that group.
     int rowCount = keyTypes.isEmpty() ? 1 : chunkRowCount;
+    for (int keyIndex = 0; keyIndex < dictionaries.length && !allowsLookups; keyIndex++) {
+      if (!dictionaries[keyIndex].bindChunk(keys, keyIndex, getGroupCount() > 0)) {
+        reencodeStoredKeys(keyIndex);
+      }
+    }
     insertEncoder.bindKeys(keys, rowCount);
     int[] slots = insertEncoder.buffers.slots();
     SlotPacker.Outcome outcome =
@@ -190,6 +195,19 @@ public final class GroupTable {
     }
   }
 
+  /** Ends the use of {@link AdoptedCodes} for a column. */
+  private void reencodeStoredKeys(int keyIndex) {
+    LongVector[] storedCodes = unpackKeys();
+    storedCodes[keyIndex] =
+        dictionaries[keyIndex].encodeAdoptedKeys(unpackSparseKey(keyIndex), getGroupCount());
+    KeyPages previous = pages[keyIndex];
+    pages[keyIndex] = null;
+    if (previous != null) {
+      previous.releaseMemory();
+    }
+    replaceStoredKeys(storedCodes);
+  }
+
   /** Makes the layout hold the keys of {@link #insertEncoder}. */
   private void extendLayout(int rowCount) {
     KeyLayout extended =
@@ -242,12 +260,18 @@ public final class GroupTable {
       return false;
     }
     insertEncoder.discardCodes();
+    replaceStoredKeys(storedCodes);
+    return true;
+  }
+
+  /** Gives the groups new codes, in the narrowest layout. */
+  private void replaceStoredKeys(LongVector[] storedCodes) {
+    int groupCount = getGroupCount();
     Arrays.setAll(storedCodes, column -> LongValues.tightenBounds(storedCodes[column], groupCount));
     changeLayout(
         KeyLayout.createEmpty(pages.length)
             .extendRanges(storedCodes, groupCount, column -> storedCodes[column]),
         storedCodes);
-    return true;
   }
 
   /** Returns the stored codes of a column as its {@link KeyDictionary} gave them. */
@@ -308,7 +332,7 @@ public final class GroupTable {
         new ColumnSource() {
           @Override
           public Vector getColumn(int keyIndex) {
-            return encoders[keyIndex].encodeKeys(keys.getColumn(keyIndex), rowCount);
+            return encoders[keyIndex].encodeKeys(keys, keyIndex, rowCount);
           }
 
           @Override

@@ -92,7 +92,11 @@ final class HashIndex {
     }
     long[] table = buckets;
     int mask = bucketCount - 1;
-    for (int row = 0; row < rowCount; row++) {
+    int[] otherRows = buffers.slots();
+    for (int index = 0, count = matchHomeBuckets(words, rowCount, ids, otherRows);
+        index < count;
+        index++) {
+      int row = otherRows[index];
       int bucket = findBucket(words, row, tags[row], ids[row]);
       if (table[bucket] == 0) {
         keys.appendKey(words, row);
@@ -137,7 +141,10 @@ final class HashIndex {
     locateKeys(words, 0, rowCount, tags, ids);
     long[] table = buckets;
     int mask = bucketCount - 1;
-    for (int row = 0; row < rowCount; row++) {
+    int[] otherRows = buffers.slots();
+    int count = hasExactTags ? rowCount : matchHomeBuckets(words, rowCount, ids, otherRows);
+    for (int index = 0; index < count; index++) {
+      int row = hasExactTags ? index : otherRows[index];
       ids[row] = ((int) table[findBucket(words, row, tags[row], ids[row])] & mask) - 1;
     }
   }
@@ -168,6 +175,36 @@ final class HashIndex {
       }
       prefetchedBits = bits;
     }
+  }
+
+  /**
+   * Replaces the home bucket in {@code ids} by the id for each row whose key is in that bucket.
+   * Lists the other rows in {@code otherRows}, and returns their count. Without a branch on a key,
+   * the cache misses of the stored keys overlap.
+   */
+  private int matchHomeBuckets(long[][] words, int rowCount, int[] ids, int[] otherRows) {
+    long[] table = buckets;
+    int mask = bucketCount - 1;
+    int[] candidates = otherRows;
+    for (int row = 0; row < rowCount; row++) {
+      candidates[row] = ((int) table[ids[row]] & mask) - 1;
+    }
+    for (int wordIndex = 0; wordIndex < keys.wordCount && keys.count > 0; wordIndex++) {
+      long[] storedWords = keys.words[wordIndex];
+      long[] rowWords = words[wordIndex];
+      for (int row = 0; row < rowCount; row++) {
+        int id = candidates[row];
+        candidates[row] = id | (int) getNonZeroMask(storedWords[id & ~(id >> 31)] ^ rowWords[row]);
+      }
+    }
+    int otherCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int id = candidates[row];
+      ids[row] = id ^ ((id ^ ids[row]) & (id >> 31));
+      otherRows[otherCount] = row;
+      otherCount += id >>> 31;
+    }
+    return otherCount;
   }
 
   /** Returns the bucket that holds a row's key, or the empty one that would. */

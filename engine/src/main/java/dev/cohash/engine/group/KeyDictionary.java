@@ -2,6 +2,7 @@ package dev.cohash.engine.group;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.type.TypeKind;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes the values of one key column as longs that are equal exactly if the values are. A string
  * becomes its interned id, and a boxed value {@code Long.MIN_VALUE} plus its id. The numerics whose
- * long encoding falls in that reserved range are treated as boxed.
+ * long encoding falls in that reserved range are treated as boxed. {@link AdoptedCodes} take
+ * precedence.
  */
 final class KeyDictionary {
   private static final long ABSENT_OBJECT_CODE = Long.MIN_VALUE + Integer.MAX_VALUE;
@@ -34,6 +36,7 @@ final class KeyDictionary {
   private final DataType type;
   private final ExecutionLimits limits;
   private final TextInterner interner;
+  private final AdoptedCodes adopted;
   private final Map<Object, Integer> objectIds = new TreeMap<>(ValueOrder::compareValues);
   private @Nullable Object[] objectsById = {};
   private int[] decodedCodes = {};
@@ -49,6 +52,28 @@ final class KeyDictionary {
     this.type = type;
     this.limits = limits;
     interner = new TextInterner(limits);
+    adopted = new AdoptedCodes(type, limits);
+  }
+
+  /** See {@link AdoptedCodes#bindChunk}; if it returns false, call {@link #encodeAdoptedKeys}. */
+  boolean bindChunk(ColumnSource keys, int keyIndex, boolean hasStoredKeys) {
+    return adopted.bindChunk(keys, keyIndex, hasStoredKeys);
+  }
+
+  /** Replaces adopted {@code codes}, which are all that are in use, by this dictionary's own. */
+  LongVector encodeAdoptedKeys(LongVector codes, int rowCount) {
+    Vector values = adopted.decodeKeys(codes, rowCount);
+    adopted.releaseDictionary();
+    if (!(values instanceof TextVector text)) {
+      return (LongVector) values;
+    }
+    long[] ids = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      Checkpoints.passCheckpoint();
+      ids[row] =
+          text.isNull(row) ? 0 : interner.resolveId(text.dictionary(), text.codes()[row], true);
+    }
+    return new LongVector(ids, codes.nulls());
   }
 
   /** Declares that no code is in use. */
@@ -60,6 +85,9 @@ final class KeyDictionary {
 
   /** Returns the values of {@code codes}, valid until the next call. Equal values are identical. */
   Vector decodeKeys(LongVector codes, int rowCount) {
+    if (adopted.isActive()) {
+      return adopted.decodeKeys(codes, rowCount);
+    }
     if (type.kind().isText()) {
       decodedCodes = limits.growArray(decodedCodes, rowCount);
       for (int row = 0; row < rowCount; row++) {
@@ -108,13 +136,15 @@ final class KeyDictionary {
     }
 
     /** Returns the codes of one chunk, valid until the next call. */
-    LongVector encodeKeys(Vector keys, int rowCount) {
+    LongVector encodeKeys(ColumnSource source, int keyIndex, int rowCount) {
+      if (adopted.isActive()) {
+        return adopted.widenCodes(rowCount, reserveCodes());
+      }
+      Vector keys = source.getColumn(keyIndex);
       if (keys instanceof LongVector longs && !usesReservedRange(longs, rowCount)) {
         return longs;
       }
-      if (codes.length == 0) {
-        codes = new long[CHUNK_SIZE];
-      }
+      codes = reserveCodes();
       return switch (keys) {
         case DoubleVector doubles -> LongValues.encodeDoubles(doubles, rowCount, codes);
         case TextVector text -> encodeText(text, rowCount);
@@ -130,6 +160,9 @@ final class KeyDictionary {
 
     /** Returns the codes of one chunk in 32 bits, or null unless they come in that form. */
     @Nullable Offsets findOffsets(ColumnSource keys, int keyIndex, int rowCount) {
+      if (adopted.isActive()) {
+        return adopted.findOffsets();
+      }
       if (!type.kind().isText()) {
         Offsets offsets = keys.findOffsets(keyIndex);
         return offsets == null || offsets.min() <= ABSENT_OBJECT_CODE ? null : offsets;
@@ -141,6 +174,11 @@ final class KeyDictionary {
       int[] ids = translator.translateCodes(text, rowCount, reserveTextIds());
       // An absent string has the id -1, so a lookup declares bounds that no layout contains.
       return new Offsets(ids, 0, insertsAbsent ? interner.getEntryCount() - 1 : Integer.MAX_VALUE);
+    }
+
+    private long[] reserveCodes() {
+      codes = codes.length == 0 ? new long[CHUNK_SIZE] : codes;
+      return codes;
     }
 
     private int[] reserveTextIds() {

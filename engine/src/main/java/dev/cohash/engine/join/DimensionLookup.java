@@ -110,6 +110,17 @@ public final class DimensionLookup implements RowLookup, GatherSource {
         : null;
   }
 
+  @Override
+  public long @Nullable [] findSparseKeys() {
+    KeyIndex index = output instanceof DimensionColumns ? join.findIndex(false) : null;
+    return index == null ? null : index.findSparseKeys();
+  }
+
+  @Override
+  public boolean encodesTextKeys() {
+    return output instanceof DimensionColumns;
+  }
+
   /** Selects the rows whose ordinal the right input accepts. */
   private void selectOrdinals(
       boolean matchesAllRows, int rowCount, RowSelection leftRows, int[] ordinals) {

@@ -36,6 +36,12 @@ public final class LookupJoinOperator implements Operator {
   /** By output: the left column with the same values, or -1. */
   private final int[] leftColumnIndexes;
 
+  /** The columns of the only key of an inner join in its left input and in its right one, or -1. */
+  private final int leftKeyIndex;
+
+  private final int rightKeyIndex;
+  private final boolean hasTextKey;
+
   /** The matching pairs. */
   private final RowSelection leftRows = new RowSelection();
 
@@ -52,6 +58,10 @@ public final class LookupJoinOperator implements Operator {
     type = join.type();
     leftColumnCount = join.left().getOutputs().size();
     leftColumnIndexes = findLeftColumns(join);
+    JoinKey key = type == JoinType.INNER && join.keys().size() == 1 ? join.keys().getFirst() : null;
+    leftKeyIndex = key == null ? -1 : join.left().getOutputs().indexOf(key.left());
+    rightKeyIndex = key == null ? -1 : join.right().getOutputs().indexOf(key.right());
+    hasTextKey = key != null && key.left().type().kind().isText();
     condition = JoinCondition.isPresent(join) ? new JoinCondition(join) : null;
     rightColumns = new GatheredColumns(Layouts.getTypes(join.right().getOutputs()));
     keepsUnmatchedRows = type == JoinType.LEFT || type == JoinType.ANTI;
@@ -100,6 +110,9 @@ public final class LookupJoinOperator implements Operator {
 
   @Override
   public Vector getColumn(int columnIndex) {
+    if (columnIndex == leftKeyIndex && hasTextKey && lookup.encodesTextKeys()) {
+      return rightColumns.getColumn(rightKeyIndex);
+    }
     return leftColumnIndexes[columnIndex] >= 0
         ? left.getColumn(leftColumnIndexes[columnIndex])
         : rightColumns.getColumn(columnIndex - leftColumnCount);
@@ -139,6 +152,13 @@ public final class LookupJoinOperator implements Operator {
 
   @Override
   public @Nullable Codes findCodes(int columnIndex) {
+    boolean isKey =
+        leftKeyIndex >= 0
+            && (columnIndex == leftKeyIndex || columnIndex == leftColumnCount + rightKeyIndex);
+    long[] sparseKeys = isKey ? lookup.findSparseKeys() : null;
+    if (sparseKeys != null) {
+      return new Codes(rightRows, sparseKeys);
+    }
     return leftColumnIndexes[columnIndex] >= 0
         ? left.findCodes(leftColumnIndexes[columnIndex])
         : rightColumns.findCodes(columnIndex - leftColumnCount);

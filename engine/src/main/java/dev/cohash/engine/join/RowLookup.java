@@ -2,6 +2,7 @@ package dev.cohash.engine.join;
 
 import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.RowSelection;
+import org.jspecify.annotations.Nullable;
 
 /** The right side of a join, as a function from a left row to at most one right row. */
 public interface RowLookup extends ColumnSource {
@@ -14,4 +15,14 @@ public interface RowLookup extends ColumnSource {
    * call.
    */
   void selectMatches(ColumnSource left, int rowCount, RowSelection leftRows, int[] rightRows);
+
+  /** Returns the only key by the index of a match, if those indexes are a denser form of it. */
+  default long @Nullable [] findSparseKeys() {
+    return null;
+  }
+
+  /** Returns whether the chunks of a text key share a dictionary here, as the left ones do not. */
+  default boolean encodesTextKeys() {
+    return false;
+  }
 }

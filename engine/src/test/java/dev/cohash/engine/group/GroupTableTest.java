@@ -2,15 +2,23 @@ package dev.cohash.engine.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.memory.ArrayAllocator;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.TextDictionary;
+import dev.cohash.common.vector.TextInterner;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.Codes;
+import dev.cohash.engine.column.ColumnAppender;
 import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.column.Offsets;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -111,6 +119,70 @@ class GroupTableTest {
     }
   }
 
+  /**
+   * Chunks come with either of two dictionaries, or with none, so stored codes must be replaced.
+   */
+  @Test
+  void matchesMapWhileDictionariesChange() {
+    List<DataType> types = List.of(DataType.TEXT, DataType.BIGINT);
+    Random random = new Random(1);
+    long[] numbers = random.longs(5000).toArray();
+    List<long[]> numberDictionaries = List.of(numbers, LongStream.of(numbers).sorted().toArray());
+    List<TextDictionary> textDictionaries =
+        numberDictionaries.stream().map(GroupTableTest::createCanonicalDictionary).toList();
+    GroupTable table = GroupTable.createTable(types, limits);
+    ColumnAppender appender = new ColumnAppender(DataType.TEXT, true, limits);
+    Map<List<@Nullable Object>, Integer> expected = new LinkedHashMap<>();
+    List<List<@Nullable Object>> expectedTexts = new ArrayList<>();
+    for (int chunkIndex = 0; chunkIndex < 600; chunkIndex++) {
+      int rowCount = 1 + random.nextInt(300);
+      int stride = chunkIndex % 100 < 50 ? 1 : 4999 / 3;
+      int[] codes =
+          random.ints(rowCount, 0, stride == 1 ? 5000 : 4).map(code -> code * stride).toArray();
+      boolean[] nulls = new boolean[rowCount];
+      nulls[0] = true;
+      TextVector text =
+          new TextVector(
+              codes,
+              random.nextBoolean() ? nulls : null,
+              textDictionaries.get(random.nextInt(8) / 7));
+      long[] dictionary = numberDictionaries.get(random.nextInt(8) / 7);
+      boolean hasCodes = random.nextInt(8) > 0;
+      LongVector values =
+          new LongVector(Arrays.stream(codes).mapToLong(code -> dictionary[code]).toArray(), null);
+      Batch chunk = new Batch(types, List.of(text, values), rowCount);
+      ColumnSource keys =
+          new ColumnSource() {
+            @Override
+            public Vector getColumn(int index) {
+              return chunk.columns().get(index);
+            }
+
+            @Override
+            public @Nullable Codes findCodes(int index) {
+              return hasCodes ? new Codes(codes, dictionary) : null;
+            }
+          };
+      int[] groups = table.insertKeys(keys, rowCount).getRowGroups();
+      appender.appendRows(text, rowCount);
+      chunk.toRows().forEach(key -> expected.putIfAbsent(key, expected.size()));
+      expectedTexts.addAll(chunk.selectColumns(List.of(0)).toRows());
+      assertGroups(groups, chunkIndex, chunk, expected);
+      if (random.nextInt(5) == 0) {
+        assertThat(table.getKeys().toRows()).isEqualTo(List.copyOf(expected.keySet()));
+        assertThat(
+                new Batch(
+                        types.subList(0, 1), List.of(appender.getVector()), appender.getRowCount())
+                    .toRows())
+            .isEqualTo(expectedTexts);
+        table.clearGroups();
+        appender.clearRows();
+        expected.clear();
+        expectedTexts.clear();
+      }
+    }
+  }
+
   @Test
   void packsMonthTimestampsIntoFewBits() {
     long[] months = LongStream.range(0, 1200).map(row -> row % 12 * 2_592_000_000_000L).toArray();
@@ -134,6 +206,15 @@ class GroupTableTest {
             .insertKeys(chunk.columns()::get, 4)
             .getRowGroups();
     assertThat(groups).startsWith(0, 1, 0, 1);
+  }
+
+  private static TextDictionary createCanonicalDictionary(long[] numbers) {
+    TextInterner interner = new TextInterner(ArrayAllocator.UNACCOUNTED);
+    for (long number : numbers) {
+      byte[] bytes = Long.toString(number).getBytes(StandardCharsets.UTF_8);
+      var _ = interner.resolveId(bytes, 0, bytes.length, true);
+    }
+    return interner.copyDictionary();
   }
 
   private static void assertGroups(
