@@ -11,6 +11,8 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.aggregate.GroupingSetAggregation;
 import dev.cohash.engine.aggregate.HashAggregation;
+import dev.cohash.engine.aggregate.ValueSetAggregation;
+import dev.cohash.engine.aggregate.ValueSetPlan;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.join.DimensionLookup;
@@ -330,8 +332,11 @@ final class OperatorCompiler {
           .forEach(call -> epochCounters.putIfAbsent(call, body.bucket::getSequenceNumber));
     }
     if (expand != null && GroupingSetAggregation.hasDisjointSets(aggregate, expand)) {
-      return new GroupingSetAggregation(
-          new ExpandOperator(input, expand), aggregate, epochCounters::get, limits);
+      ValueSetPlan valueSets = ValueSetPlan.matchAggregate(aggregate, expand).orElse(null);
+      return valueSets == null
+          ? new GroupingSetAggregation(
+              new ExpandOperator(input, expand), aggregate, epochCounters::get, limits)
+          : new ValueSetAggregation(input, aggregate, valueSets, epochCounters::get, limits);
     }
     Operator expanded = expand == null ? input : new ExpandOperator(input, expand);
     return createBatchOperator(

@@ -141,6 +141,11 @@ class RandomPlanTest {
   }
 
   @Test
+  void matchesReferenceOnDistinctCountsOfParentColumns() {
+    checkPlans(PLAN_COUNT / 5, SMALL_PARTITIONS, RandomPlans::createParentValueCounts);
+  }
+
+  @Test
   void matchesReferenceOnLargePartition() {
     checkPlans(PLAN_COUNT / 15, List.of(LARGE_PARTITION, 1), RandomPlanTest::createParentJoins);
   }

@@ -6,6 +6,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
@@ -143,6 +144,49 @@ final class RandomPlans {
       calls.add(AggregateCall.createCall(copyVariable(key), AggregateFunction.ANY_VALUE, key));
     }
     return new PlanNode.Aggregate(input, keys, calls);
+  }
+
+  /** Counts a nullable column of orders over their lines, as a split key's plan does. */
+  PlanNode createParentValueCounts() {
+    PlanNode orders = createScan(TestDatabase.ORDERS);
+    PlanNode rows = createJoin(createScan(TestDatabase.LINES), orders);
+    List<Variable> layout = rows.getOutputs();
+    Variable parentValue = orders.getOutputs().getLast();
+    Variable value = layout.contains(parentValue) ? parentValue : layout.get(2);
+    List<Expression> operands = new ArrayList<>(List.of(value));
+    random.longs(60, 0, 300).forEach(id -> operands.add(new Literal(value.type(), id)));
+    Expression isListed = new Call(DataType.BOOLEAN, ScalarFunction.IN, operands);
+    Expression filter =
+        Expressions.createAnd(
+            Expressions.createNot(isListed),
+            random.nextBoolean() ? Literal.TRUE : createPredicate(layout));
+    Variable key = chooseElement(layout);
+    Variable count = variables.createVariable("count", DataType.BIGINT);
+    if (random.nextInt(3) == 0) {
+      return new PlanNode.Aggregate(
+          rows, List.of(key), List.of(createDistinctCount(count, value, filter)));
+    }
+    Literal absent = Expressions.createNull(value.type());
+    List<Expression> totals = List.of(key, Expressions.createBigint(0), absent, value, filter);
+    List<Expression> listed =
+        List.of(
+            key,
+            Expressions.createBigint(1),
+            Expressions.createGuardedValue(isListed, value),
+            absent,
+            Expressions.createNull(DataType.BOOLEAN));
+    List<Variable> outputs =
+        totals.stream().map(item -> variables.createVariable("output", item.type())).toList();
+    return new PlanNode.Aggregate(
+        new PlanNode.Expand(rows, outputs, List.of(totals, listed)),
+        outputs.subList(0, 3),
+        List.of(createDistinctCount(count, outputs.get(3), outputs.get(4))));
+  }
+
+  private static AggregateCall createDistinctCount(
+      Variable output, Variable value, Expression filter) {
+    return new AggregateCall(
+        output, AggregateFunction.COUNT, List.of(value), true, filter, List.of());
   }
 
   private AggregateCall createAggregateCall(List<Variable> layout) {

@@ -1,11 +1,13 @@
 package dev.cohash.engine.aggregate;
 
+import static dev.cohash.engine.aggregate.ValueSetPlan.isNull;
+
 import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.engine.column.BufferMemory;
 import dev.cohash.engine.column.Chunks;
@@ -102,11 +104,11 @@ public final class GroupingSetAggregation extends ForwardingOperator {
         aggregate.calls().stream()
             .filter(
                 call ->
-                    !(call.function() != AggregateFunction.ARRAY_AGG
-                        && call.function() != AggregateFunction.SINGLE_VALUE
-                        && !call.arguments().isEmpty()
-                        && call.arguments().getFirst() instanceof Variable argument
-                        && isNull(definitions.apply(argument))))
+                    !ValueSetPlan.ignoresRows(
+                        Plans.mapExpressions(
+                            call,
+                            item ->
+                                item instanceof Variable input ? definitions.apply(input) : item)))
             .toList());
   }
 
@@ -118,18 +120,8 @@ public final class GroupingSetAggregation extends ForwardingOperator {
       outputs.add(set.keys().contains(key) ? key : Expressions.createNull(key.type()));
     }
     for (AggregateCall call : aggregate.calls()) {
-      outputs.add(
-          set.calls().contains(call)
-              ? call.output()
-              : switch (call.function()) {
-                case COUNT, BIT_OR, COUNTER_SUM -> Expressions.createBigint(0);
-                default -> Expressions.createNull(call.output().type());
-              });
+      outputs.add(set.calls().contains(call) ? call.output() : ValueSetPlan.getEmptyResult(call));
     }
     return outputs;
-  }
-
-  private static boolean isNull(Expression expression) {
-    return expression instanceof Literal(_, Object value) && value == null;
   }
 }

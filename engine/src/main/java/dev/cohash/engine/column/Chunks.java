@@ -38,7 +38,7 @@ public final class Chunks {
   }
 
   /** Returns a chunk of NULLs, which all executions share. */
-  static Vector getNullChunk(DataType type) {
+  public static Vector getNullChunk(DataType type) {
     if (type.hasLongEncoding()) {
       return NULL_LONGS;
     }

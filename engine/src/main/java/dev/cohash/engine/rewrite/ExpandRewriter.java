@@ -61,11 +61,22 @@ public final class ExpandRewriter {
     return Plans.transformBottomUp(
         plan,
         node ->
-            node instanceof PlanNode.Aggregate aggregate
+            liftExpand(node) instanceof PlanNode.Aggregate aggregate
                     && aggregate.input() instanceof PlanNode.Expand expand
                     && aggregate.calls().stream().allMatch(ExpandRewriter::isDecomposable)
                 ? new ExpandRewriter(aggregate, expand, variables).rewriteAggregate()
                 : node);
+  }
+
+  /** Moves an Expand next to the Aggregate that reads it from all partitions. */
+  private static PlanNode liftExpand(PlanNode node) {
+    return node instanceof PlanNode.Aggregate aggregate
+            && aggregate.input() instanceof PlanNode.ForEachPartition loop
+            && loop.attributes().isEmpty()
+            && loop.input() instanceof PlanNode.Expand expand
+        ? aggregate.replaceInputs(
+            List.of(expand.replaceInputs(List.of(loop.replaceInputs(expand.getInputs())))))
+        : node;
   }
 
   /** Returns the outputs of {@code expand} that are {@code source} or NULL in every projection. */

@@ -22,6 +22,7 @@ public final class FragmentRewriter {
             plan,
             tableId -> Objects.requireNonNull(tables.get(tableId), "the fragment lacks a table"));
     plan = OrdinalRewriter.rewritePlan(plan, tables, variables);
+    plan = ParentValueRewriter.rewritePlan(plan, variables);
     return ColumnPruner.prunePlan(plan);
   }
 }

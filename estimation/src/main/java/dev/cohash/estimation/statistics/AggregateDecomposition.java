@@ -11,7 +11,6 @@ import static java.util.Objects.requireNonNull;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
-import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
@@ -21,12 +20,12 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.engine.aggregate.PackedValues;
 import dev.cohash.estimation.bounds.aggregate.Reduction;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,19 +55,22 @@ public final class AggregateDecomposition {
   /**
    * The distinct values of one argument.
    *
-   * @param value the value, its bin, or if the set is packed, the key of its counters
+   * @param column the value, its bin, or if the set is packed, the key of its counters; all sets of
+   *     one type share it, so that a row does not grow with their number
+   * @param value that column in the rows of this set, and NULL in the others
    * @param rowCount the number of rows with a value, or null without moments
    */
   record ValueSet(
-      Variable value,
+      Variable column,
+      Expression value,
       boolean isPacked,
       @Nullable Histogram histogram,
       @Nullable Variable rowCount) {
-    Variable getLeastValue() {
+    Expression getLeastValue() {
       return histogram == null ? value : histogram.min();
     }
 
-    Variable getGreatestValue() {
+    Expression getGreatestValue() {
       return histogram == null ? value : histogram.max();
     }
   }
@@ -82,6 +84,7 @@ public final class AggregateDecomposition {
   private final List<AggregateCall> partitionCalls = new ArrayList<>();
   private final Map<ValueSetKey, ValueSet> valueSets = new LinkedHashMap<>();
   private final Map<Variable, ValueSet> valueSetsByOutput = new HashMap<>();
+  private final Map<DataType, Variable> valueColumns = new LinkedHashMap<>();
   private final List<AggregateCall> valueCalls = new ArrayList<>();
   private final List<MergedColumn> columns = new ArrayList<>();
   private final List<Variable> partialKeys = new ArrayList<>();
@@ -267,7 +270,7 @@ public final class AggregateDecomposition {
         .replaceOutput(copyVariable(call.output()));
   }
 
-  private AggregateCall weightPercentile(AggregateCall call, Variable value) {
+  private AggregateCall weightPercentile(AggregateCall call, Expression value) {
     return AggregateCall.createCall(
         call.output(),
         call.function(),
@@ -337,14 +340,20 @@ public final class AggregateDecomposition {
             : Histogram.createHistogram(
                 argument, binnedRange, !aggregate.keys().isEmpty(), hasCoarseBins, variables);
     DataType valueType = histogram == null ? argument.type() : histogram.binning().getBinType();
-    Variable value =
-        variables.createVariable("value", key.isPacked() ? DataType.BIGINT : valueType);
+    Variable column =
+        valueColumns.computeIfAbsent(
+            key.isPacked() ? DataType.BIGINT : valueType,
+            type -> variables.createVariable("value", type));
+    Expression value =
+        aggregate.calls().size() == 1
+            ? column
+            : keepWhere(isEqual(setIndex, createBigint(valueSets.size() + 1L)), column);
     if (design == null) {
-      return new ValueSet(value, key.isPacked(), histogram, null);
+      return new ValueSet(column, value, key.isPacked(), histogram, null);
     }
     Variable count = variables.createVariable("values", DataType.BIGINT);
     partitionCalls.add(AggregateCall.createCall(count, AggregateFunction.COUNT, argument));
-    return new ValueSet(value, key.isPacked(), histogram, count);
+    return new ValueSet(column, value, key.isPacked(), histogram, count);
   }
 
   /**
@@ -419,7 +428,7 @@ public final class AggregateDecomposition {
     List<Variable> outputs =
         new ArrayList<>(aggregate.keys().stream().map(this::copyVariable).toList());
     outputs.add(setIndex);
-    valueSets.values().forEach(set -> outputs.add(set.value()));
+    outputs.addAll(valueColumns.values());
     List<Variable> keys = List.copyOf(outputs);
     List<Expression> arguments = new ArrayList<>();
     List<AggregateCall> calls = new ArrayList<>();
@@ -443,38 +452,27 @@ public final class AggregateDecomposition {
     if (!valueSets.values().stream().allMatch(ValueSet::isPacked)) {
       calls.add(AggregateCall.createCall(valueWeight, AggregateFunction.COUNT));
     }
-    List<Assignment> sharedArguments = new ArrayList<>();
-    List<Assignment> packing = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
     Map<Integer, Expression> binnedValues = new LinkedHashMap<>();
     List<Expression> countersBySet =
         new ArrayList<>(List.of(Expressions.createNull(DataType.BIGINT)));
     valueSets.forEach(
         (key, set) -> {
-          Expression argument =
-              key.argument() instanceof Call && set.isPacked()
-                  ? assignValue(key.argument(), sharedArguments)
-                  : key.argument();
-          Collections.replaceAll(arguments, key.argument(), argument);
+          Expression argument = key.argument();
           Histogram bins = set.histogram();
           if (bins != null) {
             binnedValues.put(values.size() + 1, argument);
-            values.add(assignValue(bins.createBin(argument, bins.precision()), packing));
+            values.add(bins.createBin(argument, bins.precision()));
             outputs.add(copyVariable(bins.min()));
             calls.add(
                 AggregateCall.createCall(bins.min(), AggregateFunction.MIN, outputs.getLast()));
             calls.add(
                 AggregateCall.createCall(bins.max(), AggregateFunction.MAX, outputs.getLast()));
           } else {
-            values.add(
-                set.isPacked()
-                    ? assignValue(ValueCounters.createRowKey(argument), packing)
-                    : argument);
+            values.add(set.isPacked() ? PackedValues.createRowKey(argument) : argument);
           }
           countersBySet.add(
-              set.isPacked()
-                  ? assignValue(ValueCounters.createCounters(argument), packing)
-                  : countersBySet.getFirst());
+              set.isPacked() ? PackedValues.createCounters(argument) : countersBySet.getFirst());
         });
     boolean hasCounters = valueSets.values().stream().anyMatch(ValueSet::isPacked);
     if (hasCounters) {
@@ -482,12 +480,16 @@ public final class AggregateDecomposition {
       calls.add(
           AggregateCall.createCall(valueCounters, AggregateFunction.BIT_OR, outputs.getLast()));
     }
+    List<ValueSet> sets = List.copyOf(valueSets.values());
     List<List<Expression>> projections = new ArrayList<>();
     for (int set = 0; set <= values.size(); set++) {
       List<Expression> row = new ArrayList<>(aggregate.keys());
       row.add(createBigint(set));
-      for (int index = 0; index < values.size(); index++) {
-        row.add(keepWhere(toLiteral(set == index + 1), values.get(index)));
+      for (Variable column : valueColumns.values()) {
+        row.add(
+            set > 0 && sets.get(set - 1).column().equals(column)
+                ? values.get(set - 1)
+                : Expressions.createNull(column.type()));
       }
       for (Expression argument : arguments) {
         row.add(keepWhere(toLiteral(set == 0), argument));
@@ -501,18 +503,7 @@ public final class AggregateDecomposition {
       projections.add(row);
     }
     return new PlanNode.Aggregate(
-        new PlanNode.Expand(
-            Plans.appendAssignments(
-                Plans.appendAssignments(aggregate.input(), sharedArguments), packing),
-            outputs,
-            projections),
-        keys,
-        calls);
-  }
-
-  private Variable assignValue(Expression value, List<Assignment> assignments) {
-    assignments.add(new Assignment(variables.createVariable("packed", value.type()), value));
-    return assignments.getLast().output();
+        new PlanNode.Expand(aggregate.input(), outputs, projections), keys, calls);
   }
 
   /** Adds the moments to {@code calls}, and returns the rows of all partitions that they read. */

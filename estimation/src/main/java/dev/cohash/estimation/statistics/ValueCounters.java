@@ -7,31 +7,17 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
+import dev.cohash.engine.aggregate.PackedValues;
 import java.util.List;
 
 /**
- * Packs a set of integers for a distinct count. 32 consecutive values share a row, whose bigint has
- * a two-bit counter for each: the number of sampling units that hold the value, up to 3.
+ * Reads the {@link PackedValues} of a distinct count. Once merged, the two bits of a value count
+ * the sampling units that hold it, up to 3.
  */
 final class ValueCounters {
-  private static final int INDEX_BIT_COUNT = 5;
   private static final Expression LOW_BITS = createBigint(0x5555_5555_5555_5555L);
 
   private ValueCounters() {}
-
-  /** Returns the key of the row that holds the counter of {@code value}. */
-  static Expression createRowKey(Expression value) {
-    return createCall(ScalarFunction.SHIFT_RIGHT, value, createBigint(INDEX_BIT_COUNT));
-  }
-
-  /** Returns counters of which only that of {@code value} is 1. */
-  static Expression createCounters(Expression value) {
-    // A shift reads only the low six bits of its distance.
-    return createCall(
-        ScalarFunction.SHIFT_LEFT,
-        createBigint(1),
-        createCall(ScalarFunction.SHIFT_LEFT, value, createBigint(1)));
-  }
 
   /** Returns how many of {@code counters} are not 0. */
   static Expression countValues(Expression counters) {
