@@ -59,9 +59,7 @@ public final class WaveScheduler {
   private static final long FIRST_WAVE_CORE_NANOS = Duration.ofMillis(40).toNanos();
 
   /** Older waves no longer count as active, so that slow ones cannot block the queue. */
-  private static final long MAX_FIRST_WAVE_AGE_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private static final long MAX_LAST_WAVE_AGE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long MAX_WAVE_AGE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final long OVERLOAD_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -280,7 +278,7 @@ public final class WaveScheduler {
   private Set<String> findThrottledUsers(long nowNanos) {
     return queries.stream()
         .filter(query -> queries.size() > 1 && query.isColdWaveSlow(nowNanos))
-        .filter(query -> query.lastWave.isActive(nowNanos, MAX_LAST_WAVE_AGE_NANOS))
+        .filter(query -> query.lastWave.isActive(nowNanos, MAX_WAVE_AGE_NANOS))
         .map(query -> query.demand.user())
         .collect(Collectors.toSet());
   }
@@ -365,11 +363,11 @@ public final class WaveScheduler {
                 orderByCutoff(nowNanos, query -> query.demand.budget().getFinalStageStartNanos()))
             .toList();
     RoleLoads loads =
-        sumLoads(query -> query.firstWave.isActive(nowNanos, MAX_FIRST_WAVE_AGE_NANOS) ? 1 : 0);
+        sumLoads(query -> query.firstWave.isActive(nowNanos, MAX_WAVE_AGE_NANOS) ? 1 : 0);
     RoleLoads coreLoads =
         sumLoads(
             query ->
-                query.firstWave.isActive(nowNanos, MAX_FIRST_WAVE_AGE_NANOS)
+                query.firstWave.isActive(nowNanos, MAX_WAVE_AGE_NANOS)
                         && query.firstWave.isOnCoordinator()
                     ? 1
                     : 0);
@@ -413,11 +411,11 @@ public final class WaveScheduler {
         sumLoads(
             query ->
                 query.isFirstWaveDue(nowNanos)
-                        || query.firstWave.isActive(nowNanos, MAX_FIRST_WAVE_AGE_NANOS)
+                        || query.firstWave.isActive(nowNanos, MAX_WAVE_AGE_NANOS)
                     ? 1
                     : 0);
     for (ScheduledQuery<?> query : queries) {
-      if (query.lastWave.isActive(nowNanos, MAX_LAST_WAVE_AGE_NANOS)
+      if (query.lastWave.isActive(nowNanos, MAX_WAVE_AGE_NANOS)
           && !backlog.hasCapacity(query.demand.user(), 1, maxBacklogCount)) {
         query.preemptLastWave();
       }
@@ -477,7 +475,7 @@ public final class WaveScheduler {
         query.scanSize.getSizeClass(),
         hasRunningWave && !query.scanSize.isSmall()
             ? timeoutNanos
-            : Math.min(timeoutNanos / SHORT_WAIT_DIVISOR, MAX_LAST_WAVE_AGE_NANOS));
+            : Math.min(timeoutNanos / SHORT_WAIT_DIVISOR, MAX_WAVE_AGE_NANOS));
   }
 
   private RoleLoads sumRequiredLoads(long nowNanos, RequiredWindow required) {
@@ -489,7 +487,7 @@ public final class WaveScheduler {
                     nowNanos,
                     query.lastWave.isOnNodes()
                         ? required.maxAgeNanos()
-                        : Math.min(required.maxAgeNanos(), MAX_LAST_WAVE_AGE_NANOS))
+                        : Math.min(required.maxAgeNanos(), MAX_WAVE_AGE_NANOS))
                 : 0);
   }
 
@@ -503,16 +501,14 @@ public final class WaveScheduler {
             query ->
                 (query.dependsOnLastWave()
                         ? 0
-                        : getLastWaveLoad(query, nowNanos, MAX_LAST_WAVE_AGE_NANOS))
+                        : getLastWaveLoad(query, nowNanos, MAX_WAVE_AGE_NANOS))
                     + (query.isFirstWaveDue(nowNanos) ? 1 : 0)
-                    + (query.firstWave.isActive(nowNanos, MAX_LAST_WAVE_AGE_NANOS)
-                        ? MIN_WAVE_LOAD
-                        : 0));
+                    + (query.firstWave.isActive(nowNanos, MAX_WAVE_AGE_NANOS) ? MIN_WAVE_LOAD : 0));
     RoleLoads competitors =
         sumLoads(
             query ->
                 (query.isLastWaveUnstarted() && query.scanSize.partitionCount() > 0)
-                        || getLastWaveLoad(query, nowNanos, MAX_LAST_WAVE_AGE_NANOS) > 0
+                        || getLastWaveLoad(query, nowNanos, MAX_WAVE_AGE_NANOS) > 0
                     ? 1
                     : 0);
     RoleLoads overdue =
