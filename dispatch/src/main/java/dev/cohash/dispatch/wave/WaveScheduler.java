@@ -61,8 +61,6 @@ public final class WaveScheduler {
   /** Older waves no longer count as active, so that slow ones cannot block the queue. */
   private static final long MAX_WAVE_AGE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private static final long OVERLOAD_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
-
   private static final double SMOOTHING_FACTOR = 1.0 / 16;
 
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
@@ -106,9 +104,6 @@ public final class WaveScheduler {
    */
   private Set<String> throttledUsers = Set.of();
 
-  /** When the open queries last exceeded the window. */
-  private long overloadNanos;
-
   /**
    * A moving average over the estimates of the current overload, for the queries that have none
    * yet.
@@ -130,8 +125,7 @@ public final class WaveScheduler {
     this.coldQueryCount = coldQueryCount;
     this.eventLoop = eventLoop;
     this.coreCount = coreCount;
-    overloadNanos = eventLoop.getTimeNanos();
-    window = new LastWaveWindow(overloadNanos);
+    window = new LastWaveWindow(eventLoop.getTimeNanos());
     planning = new PlanningQueue(coreCount);
     admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
   }
@@ -238,13 +232,9 @@ public final class WaveScheduler {
     }
     removeFinishedQueries();
     openCount = queries.size();
-    if (nowNanos - overloadNanos > OVERLOAD_EXPIRY_NANOS) {
+    if (openCount <= WINDOW_SIZE) {
       meanUsefulShare = 1; // The next burst may be light enough to be exact.
     }
-    if (openCount > WINDOW_SIZE) {
-      overloadNanos = nowNanos;
-    }
-
     throttledUsers = coldQueryCount > 0 ? findThrottledUsers(nowNanos) : Set.of();
     RoleLoads unanswered =
         sumLoads(query -> query.hasAnswer() || query.dependsOnLastWave() ? 0 : 1);
