@@ -64,8 +64,12 @@ public final class ScheduledQuery<T> {
     }
   }
 
-  /** About ten times the latency of a first wave on idle nodes. */
-  private static final long SLOW_FIRST_WAVE_NANOS = Duration.ofMillis(600).toNanos();
+  /**
+   * About ten times the latency of a first wave on idle nodes. A slower one shrinks the window, and
+   * first waves start in smaller numbers while their mean is, since their polls and pings take
+   * cores too.
+   */
+  static final long SLOW_FIRST_WAVE_NANOS = Duration.ofMillis(600).toNanos();
 
   final Demand demand;
   final ScanSize scanSize;

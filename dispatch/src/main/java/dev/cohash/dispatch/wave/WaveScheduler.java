@@ -49,9 +49,6 @@ public final class WaveScheduler {
   /** More runnable threads would starve the event loop, which then takes busy nodes for down. */
   private static final int FIRST_WAVES_PER_CORE = 4;
 
-  /** Slower first waves start in smaller numbers, since their polls and pings take cores too. */
-  private static final long TARGET_FIRST_WAVE_NANOS = Duration.ofMillis(500).toNanos();
-
   /** At this ratio the active first waves of a coordinator have about 4 tasks on each node. */
   private static final int NODES_PER_FIRST_WAVE = 8;
 
@@ -64,9 +61,6 @@ public final class WaveScheduler {
   private static final double SMOOTHING_FACTOR = 1.0 / 16;
 
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** An event loop that is this late delays every first wave. */
-  private static final long MAX_LOOP_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A pass visits every query, so a long queue handles several events in one pass. */
   private static final long PASS_DELAY_NANOS_PER_QUERY = 15_000;
@@ -220,9 +214,6 @@ public final class WaveScheduler {
     passTimer = null;
     long nowNanos = eventLoop.getTimeNanos();
     window.advanceTime(nowNanos);
-    if (openCount > WINDOW_SIZE && nowNanos - passNanos > MAX_LOOP_DELAY_NANOS) {
-      window.halveSize();
-    }
     for (ScheduledQuery<?> query : queries) {
       query.timeline.recordLoopDelay(nowNanos - passNanos);
       query.advanceState(nowNanos);
@@ -368,7 +359,10 @@ public final class WaveScheduler {
       double maxLoad =
           Math.max(
               maxCoreLoad
-                  * Math.min(1, (double) TARGET_FIRST_WAVE_NANOS / Math.max(1, meanFirstWaveNanos)),
+                  * Math.min(
+                      1,
+                      (double) ScheduledQuery.SLOW_FIRST_WAVE_NANOS
+                          / Math.max(1, meanFirstWaveNanos)),
               (double) query.scanSize.nodeCount() / NODES_PER_FIRST_WAVE);
       if (loads.hasCapacity(query.demand.user(), 1, maxLoad)
           && coreLoads.hasCapacity(query.demand.user(), 1, maxCoreLoad)) {
