@@ -27,6 +27,8 @@ final class RaftDirectory {
   /** Also matches the digest of a snapshot, and one that Ratis has renamed as corrupt. */
   private static final Pattern TRANSFERRED_FILE_NAME = Pattern.compile("snapshot\\.\\d+_(\\d+).*");
 
+  private static final String BACKGROUND_DIRECTORY_NAME = "background";
+
   private final Path root;
   private final Path logDirectory;
   private final Path termFile;
@@ -45,6 +47,11 @@ final class RaftDirectory {
     termFile = logDirectory.resolve("raft-meta");
     snapshotDirectory = root.resolve("sm");
     receivedDirectory = root.resolve("received");
+  }
+
+  /** Returns the temporary name of a {@link BackgroundSnapshot}, in a directory of its own. */
+  Path getBackgroundFile() {
+    return root.resolve(BACKGROUND_DIRECTORY_NAME).resolve("snapshot");
   }
 
   /** Completes what a crash interrupted. Call it before Ratis opens the directory. */
@@ -69,7 +76,9 @@ final class RaftDirectory {
   private void deleteTemporaryDirectories() throws IOException {
     for (Path path : listEntries(root)) {
       String name = path.getFileName().toString();
-      if (name.equals("tmp") || name.startsWith("sm.tmp")) {
+      if (name.equals("tmp")
+          || name.equals(BACKGROUND_DIRECTORY_NAME)
+          || name.startsWith("sm.tmp")) {
         FileUtils.deleteFully(path);
       }
     }

@@ -337,17 +337,16 @@ final class RatisLog implements AutoCloseable {
     }
   }
 
-  /** Bounds the log's bytes; Ratis itself only counts entries. */
+  /** Bounds the log's bytes, since Ratis only counts entries, and installs a written snapshot. */
   void requestSnapshotIfDue() {
-    if (stateMachine.getBytesSinceSnapshot() >= RatisSettings.SNAPSHOT_INTERVAL_BYTES
-        && isTakingSnapshot.compareAndSet(false, true)) {
+    if (stateMachine.isSnapshotDue() && isTakingSnapshot.compareAndSet(false, true)) {
       Thread.startVirtualThread(this::takePeriodicSnapshot);
     }
   }
 
   private void takePeriodicSnapshot() {
     try {
-      takeSnapshot();
+      requestSnapshot();
     } catch (SqlException exception) {
       LoggerFactory.getLogger(RatisLog.class).warn("A periodic snapshot failed", exception);
     } finally {
@@ -355,8 +354,22 @@ final class RatisLog implements AutoCloseable {
     }
   }
 
-  /** Fails with 58030 unless the snapshot is stored. */
+  /** Fails with 58030 unless a snapshot with all applied entries is stored. */
   void takeSnapshot() {
+    long index = getAppliedIndex();
+    stateMachine.requireSnapshot(index);
+    // A periodic snapshot that is being started or installed completes any pending request.
+    do {
+      requestSnapshot();
+    } while (stateMachine.getSnapshotIndex() < Math.min(index, getAppliedIndex()));
+  }
+
+  private long getAppliedIndex() {
+    return LogPosition.fromTermIndex(stateMachine.getLastAppliedTermIndex()).index();
+  }
+
+  /** Makes Ratis call {@link RatisStateMachine#takeSnapshot}, unless its snapshot is current. */
+  void requestSnapshot() {
     try {
       new SnapshotRequester(Duration.ofMillis(SNAPSHOT_TIMEOUT_MILLIS), Ticker.systemTicker())
           .requestSnapshot(this::sendSnapshotRequest);
@@ -387,6 +400,7 @@ final class RatisLog implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    stateMachine.requireSnapshot(Long.MAX_VALUE); // Ratis takes one when it stops.
     server.close();
   }
 }

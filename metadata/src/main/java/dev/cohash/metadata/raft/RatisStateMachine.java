@@ -1,5 +1,6 @@
 package dev.cohash.metadata.raft;
 
+import com.google.common.annotations.VisibleForTesting;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.metadata.state.Command;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -56,6 +58,17 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
   private int lastFormatVersion = StorageFormat.VERSION;
 
+  /**
+   * Until a snapshot has this index, somebody waits for it, so it is not written in the background.
+   */
+  private final AtomicLong requiredSnapshotIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+
+  /** Only the thread that applies the entries changes it. */
+  private volatile @Nullable BackgroundSnapshot backgroundSnapshot;
+
+  private volatile Executor snapshotExecutor =
+      task -> Thread.ofPlatform().name("raft-snapshot").daemon().start(task);
+
   RatisStateMachine(
       RaftDirectory directory, MetadataStore store, LongConsumer appliedIndexListener) {
     this.directory = directory;
@@ -75,8 +88,27 @@ final class RatisStateMachine extends BaseStateMachine {
     return store.findCoordinators();
   }
 
-  long getBytesSinceSnapshot() {
-    return bytesSinceSnapshot.get();
+  /** Returns whether {@link #takeSnapshot} would start or install a snapshot that is due. */
+  boolean isSnapshotDue() {
+    BackgroundSnapshot background = backgroundSnapshot;
+    return background == null
+        ? bytesSinceSnapshot.get() >= RatisSettings.SNAPSHOT_INTERVAL_BYTES
+        : background.hasEnded();
+  }
+
+  /** Makes {@link #takeSnapshot} block the application of entries until it covers {@code index}. */
+  void requireSnapshot(long index) {
+    requiredSnapshotIndex.accumulateAndGet(index, Math::max);
+  }
+
+  long getSnapshotIndex() {
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+  }
+
+  @VisibleForTesting
+  void setSnapshotExecutor(Executor executor) {
+    snapshotExecutor = executor;
   }
 
   @Override
@@ -89,6 +121,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void reinitialize() throws IOException {
+    discardBackgroundSnapshot();
     directory.finishInstallation();
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot != null) {
@@ -169,6 +202,7 @@ final class RatisStateMachine extends BaseStateMachine {
     if (isUpgrade) {
       // Makes a snapshot due, whose version the earlier release refuses before it joins the group.
       bytesSinceSnapshot.addAndGet(RatisSettings.SNAPSHOT_INTERVAL_BYTES);
+      requireSnapshot(proto.getIndex());
     }
     lastFormatVersion = entry.formatVersion();
     notifyTermIndexUpdated(proto.getTerm(), proto.getIndex());
@@ -255,8 +289,58 @@ final class RatisStateMachine extends BaseStateMachine {
     appliedIndexListener.accept(index);
   }
 
+  /**
+   * Ratis calls it on the thread that applies the entries, on all coordinators at the same index,
+   * and reads wait for those entries. So one call starts a periodic snapshot, and a later one
+   * installs it.
+   */
   @Override
   public long takeSnapshot() throws IOException {
+    if (requiredSnapshotIndex.get() > getSnapshotIndex()) {
+      discardBackgroundSnapshot();
+      return writeSnapshot();
+    }
+    BackgroundSnapshot background = backgroundSnapshot;
+    if (background == null) {
+      backgroundSnapshot =
+          new BackgroundSnapshot(
+              store.captureSnapshot(),
+              getLastAppliedTermIndex(),
+              bytesSinceSnapshot.get(),
+              directory.getBackgroundFile(),
+              snapshotExecutor);
+    }
+    return background != null && background.hasEnded() && lifeCycleState == LifeCycle.State.RUNNING
+        ? installSnapshot(background)
+        : RaftLog.INVALID_LOG_INDEX;
+  }
+
+  private long installSnapshot(BackgroundSnapshot written) throws IOException {
+    try {
+      TermIndex position = written.getPosition();
+      File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+      storage.updateLatestSnapshot(
+          new SingleFileSnapshotInfo(written.moveFile(file.toPath()), position));
+      bytesSinceSnapshot.addAndGet(-written.getLogByteCount());
+      return position.getIndex();
+    } catch (IOException exception) {
+      // Ratis would leave a request pending until its timeout, and later ones would join that.
+      LOGGER.warn("A periodic snapshot failed", exception);
+      return RaftLog.INVALID_LOG_INDEX;
+    } finally {
+      discardBackgroundSnapshot();
+    }
+  }
+
+  private void discardBackgroundSnapshot() throws IOException {
+    BackgroundSnapshot background = backgroundSnapshot;
+    if (background != null) {
+      backgroundSnapshot = null;
+      background.deleteFiles();
+    }
+  }
+
+  private long writeSnapshot() throws IOException {
     TermIndex position = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
     store.writeSnapshot(file.toPath());

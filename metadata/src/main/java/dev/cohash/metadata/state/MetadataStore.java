@@ -230,6 +230,19 @@ public final class MetadataStore {
         .writeFile(file);
   }
 
+  /** Writes the contents that a store had at some time. */
+  public interface SnapshotWriter {
+    void writeFile(Path file) throws IOException;
+  }
+
+  /** Returns a writer that needs no lock. It shares the state, and has a copy of the history. */
+  public synchronized SnapshotWriter captureSnapshot() {
+    CommitHistory copy = new CommitHistory(history.getContents(), state.catalog());
+    return MetadataSnapshot.createSnapshot(
+            state, copy.getContents(), replacedNames, coordinators, fingerprint)
+        ::writeFile;
+  }
+
   /** A state, and its encoding with the batch ids, for {@link Command.RestoreBackup}. */
   public record EncodedSnapshot(MetadataState state, byte[] bytes) {}
 
