@@ -39,6 +39,22 @@ A record for each file would take about 190 bytes of heap (counted, not measured
 It stored rows twice in 4 of 100 seeds, each with files that were both edited and moved to another inode. The sample of a single file now counts too, if that file has left its path.
 2,000 seeds then passed. It does not count while the original exists, since a small table often repeats most of its rows each day.
 
+## Cost
+
+The command's CPU time in seconds, with 2 nodes on 3 shared cores. Each load ran once, and each repetition twice.
+
+| Directories × files × rows | Load, 0.5.0 | Load, now | Repetition, 0.5.0 | Repetition, now |
+|---|--:|--:|--:|--:|
+| 20 × 500 × 10 | 16.1 | 17.3 | 3.5 to 3.6 | 5.2 to 5.3 |
+| 2 × 2 × 1,000,000 | 9.0 | 8.9 | 2.3 | 3.0 |
+
+This measurement found that a directory of 2,000 files exceeded the limit on a setting's value, which no test had reached. A repetition
+first took three times as long as in 0.5.0, because it opened each file for its header. It now does so only below a partition directory.
+
+With a heap of 1 GiB, a coordinator recorded 2 million files, at 1.0 to 1.7 s for each 100,000. Reading them is the limit, because `cohash.loaded_files` is computed whole:
+a command took 3, 7.5 and 13 s with 100,000, 300,000 and 600,000 files, and failed for memory with a million. So did a command for another table, until
+`cohash.history_tables` restricted the view. Loads that run on the server should look files up in the history itself.
+
 ## The three open scripts
 
 | Script | What decides it |

@@ -152,7 +152,11 @@ final class BatchSender {
    */
   PathValues readPathValues(BatchFiles.TableFile file) {
     try {
-      return openFile(file, _ -> {}, FileRows::listPathValues);
+      return PathColumns.listPartitionNames(file.path()).isEmpty()
+          ? new PathValues(List.of(), List.of(), List.of())
+          : openFile(file, _ -> {}, FileRows::listPathValues);
+    } catch (IOException e) {
+      throw BadRows.addFile(file, BadRows.explainFailure(e, options));
     } catch (SQLException e) {
       throw new AssertionError("reading a header uses no connection", e);
     }

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 record HistorySnapshot(List<PastLoad> loads, List<LegacyLoad> legacyLoads) {
   static final HistorySnapshot EMPTY = new HistorySnapshot(List.of(), List.of());
 
+  private static final int MAX_SETTING_CHARS = 10_000;
+
   /** {@code tableOids} are those of the id's tables that the command loads, and that retain it. */
   record LegacyLoad(long loadVersion, LegacyBatchId id, List<Integer> tableOids) {}
 
@@ -41,13 +43,14 @@ record HistorySnapshot(List<PastLoad> loads, List<LegacyLoad> legacyLoads) {
     Map<Long, LegacyLoad> legacyLoads = new HashMap<>();
     try (Statement statement = connection.createStatement()) {
       statement.execute(TargetCatalog.BEGIN_WITH_DEADLINE);
+      String oidList = tableOids.stream().map(String::valueOf).collect(joining(","));
+      // The server computes the whole view before it applies a condition.
+      statement.execute(
+          "SET LOCAL cohash.history_tables = '%s'"
+              .formatted(oidList.length() <= MAX_SETTING_CHARS ? oidList : ""));
       ResultSet row =
           statement.executeQuery(
-              tableOids.stream()
-                  .map(String::valueOf)
-                  .collect(
-                      joining(
-                          ", ", "SELECT * FROM cohash.loaded_files WHERE table_oid IN (", ")")));
+              "SELECT * FROM cohash.loaded_files WHERE table_oid IN (%s)".formatted(oidList));
       while (row.next()) {
         long loadVersion = row.getLong("load_version");
         int tableOid = row.getInt("table_oid");

@@ -7,6 +7,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleGraph;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.type.DataType;
 import dev.cohash.coordinator.history.HistoryAccess;
 import dev.cohash.coordinator.history.HistoryCheck;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One reading of {@code cohash.loaded_files} by one role. */
@@ -31,8 +33,10 @@ final class LoadedFilesView {
   /** Those from {@code location} to {@code row_sample}, which a legacy id lacks. */
   private static final int FILE_COLUMN_COUNT = 16;
 
+  private static final int HEAP_CHECK_ROW_COUNT = 1024;
+
   private final MetadataService metadata;
-  private final Catalog catalog;
+  private final List<Table> tables;
   private final RoleGraph roles;
   private final HistoryAccess access;
 
@@ -41,18 +45,26 @@ final class LoadedFilesView {
 
   private final List<List<?>> rows = new ArrayList<>();
 
-  private LoadedFilesView(MetadataService metadata, Role role, Catalog catalog) {
+  private LoadedFilesView(
+      MetadataService metadata, Role role, Catalog catalog, Set<Long> tableOids) {
     this.metadata = metadata;
-    this.catalog = catalog;
+    tables =
+        catalog.tables().stream()
+            .filter(
+                table ->
+                    tableOids.isEmpty() || tableOids.contains(SystemCatalog.getTableOid(table)))
+            .toList();
     roles = catalog.createRoleGraph();
     access = new HistoryAccess(role, catalog);
     lastVersion = metadata.getVisibleVersion();
   }
 
-  static SystemTable createView(MetadataService metadata, Role role, Catalog catalog) {
+  /** Lists only the tables {@code tableOids}, unless that is empty. */
+  static SystemTable createView(
+      MetadataService metadata, Role role, Catalog catalog, Set<Long> tableOids) {
     return ViewRows.createView(
         "loaded_files",
-        () -> new LoadedFilesView(metadata, role, catalog).listRows(),
+        () -> new LoadedFilesView(metadata, role, catalog, tableOids).listRows(),
         createColumn("table_schema", DataType.TEXT),
         createColumn("table_name", DataType.TEXT),
         createColumn("table_oid", DataType.BIGINT),
@@ -78,7 +90,7 @@ final class LoadedFilesView {
 
   private List<List<?>> listRows() {
     addLegacyIds();
-    for (Table table : catalog.tables()) {
+    for (Table table : tables) {
       TableHistory history = metadata.getTableHistory(table.getLineageId(), 0);
       for (FileLoad load : history.loads()) {
         if (load.loadVersion() <= lastVersion && access.canReadLoad(table, load)) {
@@ -129,7 +141,7 @@ final class LoadedFilesView {
       if (id == null || entry.getValue() > lastVersion || !access.canReadLegacyId(id)) {
         continue;
       }
-      for (Table table : catalog.tables()) {
+      for (Table table : tables) {
         if (id.mayHaveTable(SystemCatalog.getTableOid(table))
             && entry.getValue()
                 > truncationVersions.computeIfAbsent(
@@ -146,6 +158,10 @@ final class LoadedFilesView {
 
   private void addRow(
       Table table, long loadVersion, List<?> fileValues, @Nullable String legacyBatchId) {
+    // The rows take several times the heap of the history.
+    if (rows.size() % HEAP_CHECK_ROW_COUNT == 0) {
+      QueryComputation.checkHeap();
+    }
     List<@Nullable Object> row = new ArrayList<>(FILE_COLUMN_COUNT + 5);
     row.add(table.name().schemaName());
     row.add(table.name().localName());

@@ -12,6 +12,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The logs, views and metrics of one coordinator. Thread-safe. */
@@ -65,7 +66,12 @@ public final class Monitoring implements AutoCloseable {
    * loginRoleId} and acts as {@code role}, sees them.
    */
   public List<SystemTable> listViews(
-      Viewer viewer, long loginRoleId, Role role, Catalog catalog, Predicate<Table> canReadKey) {
+      Viewer viewer,
+      long loginRoleId,
+      Role role,
+      Catalog catalog,
+      Set<Long> historyTableOids,
+      Predicate<Table> canReadKey) {
     return ImmutableList.<SystemTable>builder()
         .addAll(ClusterViews.createViews(metadata, coordinators, totals))
         .add(ClusterViews.createSplitKeyView(metadata, canReadKey))
@@ -73,7 +79,7 @@ public final class Monitoring implements AutoCloseable {
             nodeMetrics.createView(),
             queryLog.createView(viewer),
             batchLog.createView(viewer, role, catalog))
-        .add(LoadedFilesView.createView(metadata, role, catalog))
+        .add(LoadedFilesView.createView(metadata, role, catalog, historyTableOids))
         .add(queryLog.createRoundView(viewer), history.createView(loginRoleId))
         .build();
   }

@@ -354,7 +354,12 @@ public final class Session implements ClientSession {
             services
                 .monitoring()
                 .listViews(
-                    current.createViewer(), loginRole.id(), current.role(), catalog, canReadKey));
+                    current.createViewer(),
+                    loginRole.id(),
+                    current.role(),
+                    catalog,
+                    settings.getHistoryTableOids(),
+                    canReadKey));
     tables.add(services.sessions().createView(current.createViewer()));
     tables.replaceAll(Session::makeCancelable);
     tables.addAll(temporaryTables.listTables());

@@ -269,6 +269,11 @@ public final class SessionSettings {
     return FileRequest.parseRequest(text);
   }
 
+  /** Returns the OIDs of the tables that {@code cohash.loaded_files} lists; empty for all. */
+  public Set<Long> getHistoryTableOids() {
+    return SettingValues.parseOids(getValue(Setting.HISTORY_TABLES));
+  }
+
   public ZoneId getTimeZone() {
     return TimeZones.parseSessionZone(getValue(Setting.TIME_ZONE));
   }

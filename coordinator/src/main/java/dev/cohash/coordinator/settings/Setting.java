@@ -25,6 +25,7 @@ public enum Setting {
   LOAD_VERSION("cohash.load_version", SettingValues.LATEST, SettingValues::normalizeLoadVersion),
   BATCH_ID("cohash.batch_id", "", SettingValues::normalizeBatchId),
   BATCH_FILES("cohash.batch_files", "", SettingValues::normalizeBatchFiles),
+  HISTORY_TABLES("cohash.history_tables", "", SettingValues::normalizeOids),
   CHECK_ONLY("cohash.check_only", "off", SettingValues::normalizeBoolean),
   TIME_ZONE("TimeZone", "UTC", TimeZones::normalizeSessionZone),
   DATE_STYLE("DateStyle", "ISO, YMD", SettingValues::normalizeDateStyle),

@@ -14,9 +14,11 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The syntax of setting values. An {@link IllegalArgumentException} says what was expected. */
 public final class SettingValues {
@@ -99,6 +101,20 @@ public final class SettingValues {
   static String normalizeBatchFiles(String text) {
     FileRequest _ = FileRequest.parseRequest(text);
     return text;
+  }
+
+  static String normalizeOids(String text) {
+    checkArgument(parseOids(text).stream().allMatch(oid -> oid > 0), "expected positive OIDs");
+    return text;
+  }
+
+  static Set<Long> parseOids(String text) {
+    return Splitter.on(',')
+        .trimResults()
+        .omitEmptyStrings()
+        .splitToStream(text)
+        .map(Long::valueOf)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** YMD, the default, refuses a date such as 01/02/2024 instead of guessing its order. */

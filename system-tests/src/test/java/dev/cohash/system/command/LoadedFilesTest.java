@@ -205,6 +205,19 @@ class LoadedFilesTest {
     assertThat(listIds()).hasSize(299);
   }
 
+  @Test
+  void listsOnlyTheSelectedTables() throws Exception {
+    assertLoaded(runLoad("admin", directory));
+
+    try (Connection connection = cluster.openConnection()) {
+      execute(connection, "SET cohash.history_tables = 1, " + getTableOid());
+      assertThat(queryColumn(connection, HASH_QUERY)).hasSize(1);
+      execute(connection, "SET cohash.history_tables = 1");
+      assertThat(queryColumn(connection, HASH_QUERY)).isEmpty();
+      assertSqlState("22023", () -> execute(connection, "SET cohash.history_tables = staff"));
+    }
+  }
+
   private Path writeFile(String name, String rows) throws IOException {
     Files.createDirectories(directory.resolve(name).getParent());
     return Files.writeString(directory.resolve(name), "id,salary\n" + rows);
