@@ -326,10 +326,17 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
         .whenComplete((_, _) -> memory.close());
   }
 
+  /** The parts of a fragment that every execution reads. */
+  private record Output(@Nullable ExchangeSink sink, List<Integer> rangeKeyIndexes) {
+    Output(OptimizedFragment fragment) {
+      this(fragment.sink(), fragment.rangeKeyIndexes());
+    }
+  }
+
   private final class EngineTask implements PreparedTask {
     private final ExecutionContext context;
     private final MemoryAccount memory;
-    private final Supplier<OptimizedFragment> fragment;
+    private final Supplier<Output> output;
     private final Supplier<PreparedFragment> prepared;
     private final Supplier<PreparedFragment> deferred;
     private final WriteService.@Nullable PreparedWrite write;
@@ -337,7 +344,12 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     EngineTask(Task task, PartitionSnapshot replicated, ExecutionContext context) {
       this.context = context;
       memory = context.memory();
-      fragment = Suppliers.memoize(() -> decodeFragment(task));
+      // A large fragment is not kept, since it is an uncharged copy of the task's broadcast rows.
+      Supplier<OptimizedFragment> fragment =
+          task.fragment().length < MIN_SHARED_FRAGMENT_BYTES
+              ? Suppliers.memoize(() -> decodeFragment(task))
+              : () -> decodeFragment(task);
+      output = Suppliers.memoize(() -> new Output(fragment.get()));
       prepared =
           Suppliers.memoize(() -> Engine.prepareFragment(fragment.get(), replicated, context));
       deferred =
@@ -348,17 +360,10 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
                       .deferAggregation()
                       .map(rows -> Engine.prepareFragment(rows, replicated, context))
                       .orElseGet(prepared));
-      // Unlike the suppliers above, it keeps no second copy of the packed inputs.
       write =
           task.write() == null
               ? null
-              : requireNonNull(writes)
-                  .prepareWrite(
-                      task.write(),
-                      replicated,
-                      Suppliers.memoize(
-                          () -> Engine.prepareFragment(decodeFragment(task), replicated, context)),
-                      context);
+              : requireNonNull(writes).prepareWrite(task.write(), replicated, prepared, context);
     }
 
     @Override
@@ -379,8 +384,8 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     private byte[] computeRows(UnitSource source, int partitionCount) {
       Supplier<PreparedFragment> plan =
           partitionCount <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared;
-      return SplitBatches.encodeRows(
-          executePlan(plan.get(), source), fragment.get().rangeKeyIndexes());
+      List<Integer> rangeKeyIndexes = output.get().rangeKeyIndexes();
+      return SplitBatches.encodeRows(executePlan(plan.get(), source), rangeKeyIndexes);
     }
 
     private byte[] runWriter(UnitSource source) {
@@ -397,7 +402,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     private Batch executePlan(PreparedFragment plan, UnitSource source) {
       return collectRows(
           plan.getOutputs(),
-          fragment.get().sink(),
+          output.get().sink(),
           ResultWriter::createBatchWriter,
           context,
           consumer -> plan.streamRows(source, consumer));
