@@ -45,7 +45,6 @@ import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
-import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.PartitionSet;
 import java.util.ArrayList;
@@ -67,8 +66,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link FragmentRunner} of one wave of a query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
-  private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4 * 3;
-
   /** Not the common pool, which runs the TLS handshakes of Raft and loads. */
   private static final ForkJoinPool MERGE_THREADS =
       new ForkJoinPool(ForkJoinPool.getCommonPoolParallelism());
@@ -144,10 +141,10 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   @Override
   public CompletableFuture<FragmentResult> runFragment(Fragment fragment, long deadlineNanos) {
     byte[] encoded = Engine.optimizeFragment(fragment).toBytes();
-    if (encoded.length > MAX_FRAGMENT_BYTES) {
+    if (encoded.length > Task.MAX_FRAGMENT_BYTES) {
       String message =
           "the plan and subquery results to broadcast have %d bytes; the limit is %d"
-              .formatted(encoded.length, MAX_FRAGMENT_BYTES);
+              .formatted(encoded.length, Task.MAX_FRAGMENT_BYTES);
       return CompletableFuture.failedFuture(
           new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));

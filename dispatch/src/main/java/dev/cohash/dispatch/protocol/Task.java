@@ -1,6 +1,7 @@
 package dev.cohash.dispatch.protocol;
 
 import dev.cohash.common.codec.Ignorable;
+import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.WriteJob;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ public record Task(
     SchedulingPolicy policy,
     @Ignorable boolean profilesOperators,
     @Nullable WriteJob write) {
+  /** Leaves room in a message for the rest of a poll. */
+  public static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4 * 3;
+
   private static final int BYTES_PER_MILLISECOND = 50_000;
 
   public Task(

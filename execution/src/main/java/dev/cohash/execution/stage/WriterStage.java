@@ -19,6 +19,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.engine.Engine;
 import dev.cohash.estimation.round.QueryScope;
 import java.util.ArrayList;
@@ -39,9 +40,6 @@ public record WriterStage(
     QueryScope scope, PlanNode partitionRows, List<PlanNode> coordinatorRows) {
   /** What the writer needs once the inputs of the stage have run; {@code fragment} is encoded. */
   public record Inputs(byte[] fragment, Batch coordinatorRows) {}
-
-  /** Leaves room in a message for the rest of a job. */
-  private static final int MAX_FRAGMENT_BYTES = 48 << 20;
 
   /**
    * Returns the stage for the planned query of a write; empty if no partition computes final rows.
@@ -87,11 +85,11 @@ public record WriterStage(
             null,
             results.subList(0, broadcastCount));
     byte[] bytes = Engine.optimizeFragment(fragment).toBytes();
-    if (bytes.length > MAX_FRAGMENT_BYTES) {
+    if (bytes.length > Task.MAX_FRAGMENT_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the statement sends %d bytes to every node; the limit is %d"
-              .formatted(bytes.length, MAX_FRAGMENT_BYTES),
+              .formatted(bytes.length, Task.MAX_FRAGMENT_BYTES),
           Fragment.BROADCAST_LIMIT_HINT);
     }
     return new Inputs(
