@@ -49,6 +49,11 @@ public final class AttemptGroup {
   private final List<Attempt> allAttempts = new ArrayList<>();
   private final GroupMeter meter;
   private PartitionSet required = PartitionSet.EMPTY;
+
+  /** The partitions of a write that a peer has had no memory for. They are left to a retry. */
+  private PartitionSet deferred = PartitionSet.EMPTY;
+
+  private @Nullable RemoteError deferralError;
   private boolean isEnding;
   private @Nullable RemoteError error;
   private EventLoop.Timer tickTimer = () -> {};
@@ -120,9 +125,10 @@ public final class AttemptGroup {
     earlierResults.forEach(results::addResult);
   }
 
-  /** Returns the required partitions that have no result. */
+  /** Returns the required partitions that have no result, and are not deferred. */
   public PartitionSet getPending() {
-    return required.minus(results.getIncluded());
+    PartitionSet missing = required.minus(results.getIncluded());
+    return deferred.isEmpty() ? missing : missing.minus(deferred);
   }
 
   public PartitionSet getIncluded() {
@@ -140,6 +146,11 @@ public final class AttemptGroup {
 
   public @Nullable RemoteError getError() {
     return error;
+  }
+
+  /** Returns why partitions are deferred. The owner reports it once all others have ended. */
+  public @Nullable RemoteError getDeferralError() {
+    return deferralError;
   }
 
   /** Returns the attempts that still request a partition. */
@@ -322,8 +333,14 @@ public final class AttemptGroup {
 
   private void handleReport(Attempt attempt, Report report) {
     attempt.getMeter().recordReport(report, eventLoop.getTimeNanos());
-    if (report.error() != null) {
-      error = report.error();
+    RemoteError reported = report.error();
+    if (reported != null && task.isWrite() && MemoryPool.CONTENTION_HINT.equals(reported.hint())) {
+      deferPartitions(attempt, reported);
+      listener.handleChange();
+      return;
+    }
+    if (reported != null) {
+      error = reported;
     }
     PartialResult result = report.result();
     if (result != null && required.containsAll(result.partitions())) {
@@ -343,6 +360,19 @@ public final class AttemptGroup {
       trimAttempts();
     }
     listener.handleChange();
+  }
+
+  /** Failing the task instead would discard minutes of work on every other node. */
+  private void deferPartitions(Attempt attempt, RemoteError cause) {
+    removeAttempt(attempt, false);
+    PartitionSet unassigned =
+        attempt
+            .getPartitions()
+            .minus(PartitionSet.collectUnion(activeAttempts, Attempt::getPartitions));
+    if (!unassigned.isEmpty()) {
+      deferred = deferred.plus(unassigned);
+      deferralError = cause;
+    }
   }
 
   private void failGroup(RemoteError cause) {

@@ -191,7 +191,13 @@ public final class CellAggregation implements ResultSource {
 
   @Override
   public @Nullable RemoteError getError() {
-    return group.getError();
+    // A report with an error has no result, so a deferral waits until the results are delivered.
+    return group.getError() == null
+            && group.getDeferralError() != null
+            && isFinished()
+            && getResults().isEmpty()
+        ? group.getDeferralError()
+        : group.getError();
   }
 
   @Override

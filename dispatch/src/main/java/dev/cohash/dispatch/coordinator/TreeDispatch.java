@@ -196,7 +196,9 @@ final class TreeDispatch implements Dispatch {
 
   @Override
   public @Nullable RemoteError getError() {
-    return group.getError();
+    return group.getError() == null && group.getDeferralError() != null && getAwaited().isEmpty()
+        ? group.getDeferralError()
+        : group.getError();
   }
 
   @Override

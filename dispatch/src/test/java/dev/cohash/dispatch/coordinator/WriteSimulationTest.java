@@ -170,17 +170,19 @@ class WriteSimulationTest {
     }
   }
 
+  /** The revocation precedes the end of any partition on the other nodes, in two cells. */
   @Test
-  void repeatsOnlyUnfinishedPartitionsAfterARevocation() {
-    cluster.backends[0].costFactor = _ -> 4;
-    failWriters(cluster.backends[0], () -> true, createContentionError());
-    SimulatedWrite write = SimulatedWrite.startWrite(cluster, "loader");
-    assertThat(cluster.simulation.runUntil(() -> write.roundCount == 1, ofSeconds(10))).isTrue();
-    int executionCount = cluster.getExecutionCount();
-    cluster.backends[0].sink = null;
+  void revocationRepeatsOnlyThePartitionsOfItsNode() {
+    SimulatedCluster large = createCluster(1, 50, 100, ofMillis(100));
+    large.configureBackends(backend -> backend.costFactor = index -> index % 50 == 0 ? 1 : 20);
+    failWriters(large.backends[0], () -> true, createContentionError());
+    SimulatedWrite write = SimulatedWrite.startWrite(large, "loader");
+    assertThat(large.simulation.runUntil(() -> write.roundCount == 1, ofSeconds(10))).isTrue();
+    assertThat(write.acceptedIndexes).hasSize(98);
+    large.backends[0].sink = null;
 
     assertThat(write.awaitSuccess(ofSeconds(10))).isTrue();
-    assertThat(cluster.getExecutionCount() - executionCount).isEqualTo(4);
+    assertThat(large.getExecutionCount() - large.backends[0].executedStepCount).isEqualTo(98);
   }
 
   @Test
