@@ -320,3 +320,14 @@ Models that made none of these changes read their diffs, except where the table 
 | The broadcast join has a factor of 100 generated rows. | It has 4, and its condition is an `md5`. One partition of the last wave hashes 1.3 billion rows. With the earlier arithmetic condition, the last wave ended with a result after 12 s in two of three runs, which could have replaced the first wave's. | As strict for the fallback; it no longer requires 14 million joined rows in 5.8 s. |
 | Each query is the first of its cluster, and of its JVM unless that has run another test. | In the Java test, a query without a short deadline precedes it. `first_query_gets_first_wave.py` sends each join as the first query of new processes, with 15 s, on unshared cores in CI. `FirstWaveSizeTest` checks the first query of a simulated cluster, for steps of 1 ms to 2 s. | As strict for the answer of cold code; the script allows up to 7 partitions. It needs a first wave within about 9 s, which took 1.9 s on four cores. |
 | The endless final plan has 5 s. | It has 15 s, like the others, since its rounds must end for the expected message. | As strict |
+
+## Writes on the query tree
+
+[One runtime](one-runtime.md) deleted the classes of three tests. No script changed. The model that made the change wrote this table, and no other has reviewed it.
+
+| Before | Now | Strictness |
+|---|---|---|
+| `MemoryRetryQueueTest` | `RetriesTest` has each case, on the simulated scheduler. | As strict; start times are compared in units of 250 ms, as before. |
+| `WriterSchedulerTest` | `WriteSimulationTest.shortWorkOvertakesEndlessWrites`, and the memory cases of `CoreSchedulerTest` and `LocalAttemptTest` | A second write of a role no longer waits for free memory before its first worker. It is retried if it is revoked. |
+| `WriteAdmissionTest` | `RetriesTest`, and the cases of `WriteSimulationTest` on revocations | **Looser**: fragments have no share of a quarter of the pool, and a retry does not exclude the role's running writes. |
+| `LiveHeapTest` looked for threads named `writer-`. | It looks for `query-`. | As strict. It then found two uncharged copies of the broadcast. |

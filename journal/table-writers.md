@@ -68,9 +68,9 @@ The live heap of a node was at most 62 MB while it inserted 20 million lines, an
 - [A step forgot a split key](bugs/step-forgets-split-key.md).
 
 ## Remaining work, in order
-1. Put `WriteJobs` and the step chain on the injected clock, so that the seeded simulation covers them. Today they are tested in one JVM (`RandomWriteTest`) and on real processes (`node_write_survives_faults.py`), with one coordinator.
+1. Writers now [run on the query tree](one-runtime.md). Put the step chain on the injected clock too, so that the seeded simulation covers it. Today it is tested in one JVM (`RandomWriteTest`) and on real processes (`node_write_survives_faults.py`), with one coordinator.
 2. Make the writer a consumer of the hash exchange, so that rows of other partitions bypass the coordinator.
-3. Run writers under the core scheduler, and measure queries beside them. They now take up to half of a node's cores.
+3. Measure queries beside writers on many machines.
 4. Return the disk of a deleted month at once. A run is rewritten only at 20% deleted rows, with all later runs, because those hold its ordinals.
 5. Compress deletion bitmaps, and keep ordinals in an update.
 6. Join keys by bucket. `KeyJoin` and `RowPlacer` scan a partition's keys once per page, which is quadratic, and unmeasured above 7 million rows per partition.
