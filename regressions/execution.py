@@ -16,8 +16,9 @@ import psutil
 
 DIRECTORY = Path(__file__).resolve().parent
 CLEANUP_TIMEOUT_SECONDS = 60
-# The scheduler then prefers a script with reserved cores to shared ones by about 28 to 1.
-NICENESS_DIFFERENCE = 15
+# The kernel then prefers a script with reserved cores to the others by about 18 to 1. Those get twice the share
+# of the Java tests, because many of their queries have the default deadline.
+RESERVED_NICENESS, SHARED_NICENESS = -16, -3
 # A port is unbound between its selection and its process's start, when another script's cluster could take it.
 NAMESPACE_COMMAND = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 # `cohash cluster` does not start servers through JAVA_HOME. The other commands do not get JAVA_TOOL_OPTIONS, because
@@ -65,9 +66,8 @@ def create_java_wrapper(directory: Path, java_options: list[str]) -> None:
 
 def get_niceness_increment(has_priority: bool) -> int:
     """Only root may raise a priority."""
-    if os.geteuid() == 0:
-        return -NICENESS_DIFFERENCE if has_priority else 0
-    return 0 if has_priority else NICENESS_DIFFERENCE
+    niceness = RESERVED_NICENESS if has_priority else SHARED_NICENESS
+    return niceness if os.geteuid() == 0 else niceness - RESERVED_NICENESS
 
 
 def wait_for_exit_code(process: subprocess.Popen[bytes], timeout_seconds: int) -> int | None:

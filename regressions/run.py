@@ -7,6 +7,7 @@ import csv
 import dataclasses
 import os
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -15,7 +16,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
-from execution import Outcome, Sandbox, SharedCluster, create_java_wrapper, execute_script, get_niceness_increment
+from execution import Outcome, Sandbox, SharedCluster, create_java_wrapper, execute_script
 from jobs import DIRECTORY, DURATIONS_PATH, EXPECTATIONS, Job, create_jobs, create_retry_job, get_name, list_scripts
 from scheduler import Allocation, MachineLoad, can_start_shared_script, choose_reserved_cores
 
@@ -26,6 +27,7 @@ NOT_TESTED_PREFIX = "not tested: "
 TRACEBACK_HEADER = "Traceback (most recent call last)"
 FAILURE_LINE_COUNT = 30
 POLL_INTERVAL_SECONDS = 0.25
+LOAD_SAMPLE_COUNT = 6
 MIN_AVAILABLE_MEMORY_FRACTION = 0.25
 
 
@@ -66,6 +68,7 @@ class Runner:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.all_cores = frozenset(os.sched_getaffinity(0))
+        self.idle_core_counts: collections.deque[float] = collections.deque(maxlen=LOAD_SAMPLE_COUNT)
         self.releases: dict[str, Future[str]] = {}
         self.running: dict[Future[dict[Path, Result]], tuple[Job, Allocation]] = {}
 
@@ -90,19 +93,12 @@ class Runner:
         return results
 
     def measure_load(self) -> MachineLoad:
-        """Time that goes to programs with a lower priority than the scripts' counts as idle."""
-        counts_nice_time = os.nice(0) + get_niceness_increment(has_priority=False) <= 0
-        first_times = psutil.cpu_times(percpu=True)
-        time.sleep(POLL_INTERVAL_SECONDS)
-        last_times = psutil.cpu_times(percpu=True)
-        idle_seconds = sum(
-            getattr(last_times[core], state) - getattr(first_times[core], state)
-            for core in self.all_cores
-            for state in (("idle", "nice") if counts_nice_time else ("idle",))
-        )
+        busy_percents = psutil.cpu_percent(POLL_INTERVAL_SECONDS, percpu=True)
+        self.idle_core_counts.append(sum(1 - busy_percents[core] / 100 for core in self.all_cores))
         memory = psutil.virtual_memory()
         return MachineLoad(
-            idle_core_count=idle_seconds / POLL_INTERVAL_SECONDS,
+            # A short gap in the load admits no script.
+            idle_core_count=min(self.idle_core_counts[-1], statistics.mean(self.idle_core_counts)),
             has_free_memory=memory.available > MIN_AVAILABLE_MEMORY_FRACTION * memory.total,
         )
 

@@ -6,9 +6,9 @@ import dataclasses
 MAX_RESERVED_FRACTION = 0.75
 MIN_UNRESERVED_CORE_COUNT = 2
 # So many shared scripts run even if other programs keep every core busy.
-MIN_SCRIPTS_PER_CORE = 0.25
-MAX_SCRIPTS_PER_CORE = 1.75
-MIN_IDLE_FRACTION = 0.04
+MIN_SCRIPTS_PER_CORE = 0.1
+MAX_SCRIPTS_PER_CORE = 1.5
+MIN_IDLE_FRACTION = 0.05
 # A script begins by starting a cluster, whose load shows in the idle time only after this delay.
 START_DELAY_SECONDS = 1.5
 START_CORE_COUNT = 1.5

@@ -5,12 +5,14 @@ directory again. It exits instead if the cluster then differs from a new one.
 """
 
 import sys
+import time
 from typing import Any
 
 import psycopg
 from harness import Cluster, is_running, start_cluster
 from psycopg import sql
 
+RESET_TIMEOUT_SECONDS = 10
 STATE_QUERIES = (
     "SELECT oid, nspname, nspowner, nspacl::text, obj_description(oid, 'pg_namespace') FROM pg_namespace",
     "SELECT oid, relname FROM pg_class",
@@ -43,6 +45,16 @@ def read_state(cluster: Cluster) -> dict[str, list[str]]:
         return {query: sorted(map(repr, connection.execute(query))) for query in STATE_QUERIES}
 
 
+def wait_for_state(cluster: Cluster, expected_state: dict[str, list[str]]) -> list[str]:
+    """Returns the queries whose results still differ at the timeout. Replicas apply a drop after its commit."""
+    deadline = time.monotonic() + RESET_TIMEOUT_SECONDS
+    while True:
+        changed_queries = [query for query, rows in read_state(cluster).items() if rows != expected_state[query]]
+        if not changed_queries or time.monotonic() > deadline:
+            return changed_queries
+        time.sleep(0.5)
+
+
 def drop_objects(cluster: Cluster) -> None:
     with open_session(cluster) as connection:
         for kind, query in NAME_QUERIES.items():
@@ -61,8 +73,7 @@ def main() -> None:
         print(cluster.directory, flush=True)
         for _ in sys.stdin:
             drop_objects(cluster)
-            state = read_state(cluster)
-            if changed_queries := [query for query in STATE_QUERIES if state[query] != initial_state[query]]:
+            if changed_queries := wait_for_state(cluster, initial_state):
                 sys.exit(f"after the reset, these queries have other results than at the start: {changed_queries}")
             if not all(map(is_running, cluster.list_processes())):
                 sys.exit("a process has exited")

@@ -39,8 +39,8 @@ class SchedulerTest(unittest.TestCase):
 
     def test_shared_script_count_depends_on_load(self) -> None:
         self.assertEqual(count_admitted_scripts(WITHOUT_MEMORY, start_time=0), 1)
-        self.assertEqual(count_admitted_scripts(BUSY, start_time=0), 8)
-        self.assertEqual(count_admitted_scripts(IDLE, start_time=0), 56)
+        self.assertEqual(count_admitted_scripts(BUSY, start_time=0), 4)
+        self.assertEqual(count_admitted_scripts(IDLE, start_time=0), 48)
 
     def test_starting_scripts_count_as_load(self) -> None:
         self.assertEqual(count_admitted_scripts(IDLE, start_time=CURRENT_TIME), 21)
