@@ -89,7 +89,9 @@ public record Manifest(
 
   /** Earlier formats do not record which roles got their access after a removal. */
   public StaleBounds resolveStaleBounds() {
-    return staleBounds == null ? StaleBounds.restrictAllRoles(this) : staleBounds;
+    return staleBounds == null
+        ? StaleBounds.restrictAllRoles(this).withKnownRemovals(false)
+        : staleBounds;
   }
 
   public Manifest withStaleBounds(@Nullable StaleBounds otherBounds) {

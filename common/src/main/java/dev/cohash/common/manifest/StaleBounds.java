@@ -1,5 +1,7 @@
 package dev.cohash.common.manifest;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
@@ -25,10 +27,14 @@ import java.util.stream.IntStream;
  * @param roleIdsByTableId the restricted roles; the id of {@link Role#PUBLIC} stands for all
  * @param changesByPartition the content id to measure, and the statistics of the later batches for
  *     each stale table of the partition
+ * @param knowsAllRemovals whether every table that may contain removed values says so in its
+ *     statistics; false before format version 6, see {@link #suspectRemovals}
  */
 public record StaleBounds(
-    Map<Integer, Set<Long>> roleIdsByTableId, Map<Integer, PartitionEntry> changesByPartition) {
-  public static final StaleBounds NONE = new StaleBounds(Map.of(), Map.of());
+    Map<Integer, Set<Long>> roleIdsByTableId,
+    Map<Integer, PartitionEntry> changesByPartition,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean knowsAllRemovals) {
+  public static final StaleBounds NONE = new StaleBounds(Map.of(), Map.of(), true);
 
   public StaleBounds {
     roleIdsByTableId =
@@ -49,6 +55,40 @@ public record StaleBounds(
   private static Set<Integer> listAffectedTableIds(PartitionEntry entry) {
     return Maps.filterValues(entry.statistics().tables(), TableStatistics::mayContainRemovedValues)
         .keySet();
+  }
+
+  /**
+   * Returns {@code manifest} with each table counted as having lost a row, and due for a
+   * measurement, unless it {@link #knowsAllRemovals}. Formats 1 and 2 did not count removed rows,
+   * and formats 3 and 4 erased the mark of that when they verified a table's sums. No role loses a
+   * bound, until its access grows.
+   */
+  public static Manifest suspectRemovals(Manifest manifest) {
+    StaleBounds bounds = manifest.resolveStaleBounds();
+    if (bounds.knowsAllRemovals) {
+      return manifest;
+    }
+    Map<Integer, PartitionEntry> entries = new HashMap<>();
+    for (int index : listPartitionIndexes(manifest)) {
+      PartitionEntry entry = manifest.getEntry(index);
+      entries.put(
+          index,
+          new PartitionEntry(
+              entry.contentId(),
+              new PartitionStatistics(
+                  ImmutableSortedMap.copyOf(
+                      Maps.transformValues(
+                          entry.statistics().tables(), TableStatistics::countRemoval)))));
+    }
+    Manifest suspected = manifest.replaceEntries(entries);
+    return suspected.withStaleBounds(
+        bounds
+            .restrictRoles(suspected, Maps.toMap(listAffectedTableIds(suspected), _ -> Set.of()))
+            .withKnownRemovals(true));
+  }
+
+  public StaleBounds withKnownRemovals(boolean areKnown) {
+    return new StaleBounds(roleIdsByTableId, changesByPartition, areKnown);
   }
 
   /** Returns the bounds of a manifest whose history of privileges is unknown. */
@@ -108,7 +148,7 @@ public record StaleBounds(
                     new PartitionEntry(
                         entry.contentId(),
                         entry.statistics().merge(statistics.retainTables(listTableIds(index))))));
-    return new StaleBounds(roleIdsByTableId, changes);
+    return new StaleBounds(roleIdsByTableId, changes, knowsAllRemovals);
   }
 
   public StaleBounds retainTables(Set<Integer> tableIds) {
@@ -162,12 +202,12 @@ public record StaleBounds(
         .toList();
   }
 
-  private static StaleBounds removeEmptyEntries(
+  private StaleBounds removeEmptyEntries(
       Map<Integer, Set<Long>> roleIds, Map<Integer, PartitionEntry> changes) {
     changes.values().removeIf(entry -> entry.statistics().tables().isEmpty());
     Set<Integer> tableIds = new HashSet<>();
     changes.values().forEach(entry -> tableIds.addAll(entry.statistics().tables().keySet()));
     roleIds.keySet().retainAll(tableIds);
-    return new StaleBounds(roleIds, changes);
+    return new StaleBounds(roleIds, changes, knowsAllRemovals);
   }
 }

@@ -87,6 +87,17 @@ public record TableStatistics(
     return verified;
   }
 
+  /** Returns these statistics with at least one removed row. */
+  TableStatistics countRemoval() {
+    return new TableStatistics(
+        rowCount,
+        maxFamilyRowCount,
+        columns,
+        Math.max(1, removedRowCount),
+        hasVerifiedSums,
+        hasVerifiedFamilies);
+  }
+
   TableStatistics markSumsUnverified() {
     return new TableStatistics(
         rowCount, maxFamilyRowCount, columns, removedRowCount, false, hasVerifiedFamilies);

@@ -64,7 +64,7 @@ public record MembershipCommands(
         || (awaitAbsentMajority() && confirmation.test(CONFIRMATION_TIMEOUT))) {
       return List.of();
     }
-    state = submitCommand(new Command.DropWitness(nodeId));
+    state = submitCommand(new Command.DropWitness(nodeId, getUnusedCatalogVersion()));
     state.checkNoRollback();
     return logNotice(
         state.resolveWitnesses().listAllNodeIds().contains(nodeId)
@@ -103,7 +103,8 @@ public record MembershipCommands(
                 witnesses.catalogVersion(),
                 inventory.state().rollback(),
                 List.copyOf(nodeIds),
-                reports.stream().map(NodeReport::processId).toList()));
+                reports.stream().map(NodeReport::processId).toList(),
+                getUnusedCatalogVersion()));
     state.checkNoRollback();
     if (!state.resolveWitnesses().nodeIds().equals(nodeIds)
         || !confirmation.test(CONSENSUS_TIMEOUT)
@@ -257,6 +258,11 @@ public record MembershipCommands(
         consensus
             .submitCommand(command, CONSENSUS_TIMEOUT)
             .thenCompose(_ -> consensus.readLatestState(CONSENSUS_TIMEOUT)));
+  }
+
+  /** No history has had more than one catalog change for each millisecond of the clock. */
+  private static long getUnusedCatalogVersion() {
+    return System.currentTimeMillis();
   }
 
   private static List<String> logNotice(String notice) {

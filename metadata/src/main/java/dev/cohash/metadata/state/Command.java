@@ -1,6 +1,8 @@
 package dev.cohash.metadata.state;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.commit.PartitionDelta;
@@ -39,7 +41,16 @@ public sealed interface Command {
   record RemoveNode(int nodeId) implements Command {}
 
   /** A change of the {@link Witnesses}. Each first has the effect of {@link RecordWitnesses}. */
-  sealed interface ChangeWitnesses extends Command {}
+  sealed interface ChangeWitnesses extends Command {
+    /**
+     * A change that may give up a later history skips that history's catalog versions, so that its
+     * revocations, which processes keep in memory, apply to no later catalog. Is 0 before format
+     * version 6.
+     */
+    default long minCatalogVersion() {
+      return 0;
+    }
+  }
 
   /** Stores the serving nodes as the witnesses, unless the state has any. */
   record RecordWitnesses() implements ChangeWitnesses {}
@@ -51,7 +62,12 @@ public sealed interface Command {
   record ActivateWitnesses(long expectedVersion) implements ChangeWitnesses {}
 
   /** Removes a witness without a quorum, because an operator has given up its disk. */
-  record DropWitness(int nodeId) implements ChangeWitnesses {}
+  record DropWitness(int nodeId, @JsonSetter(nulls = Nulls.AS_EMPTY) long minCatalogVersion)
+      implements ChangeWitnesses {
+    public DropWitness(int nodeId) {
+      this(nodeId, 0);
+    }
+  }
 
   /**
    * Replaces the witnesses without a quorum, and clears a recorded rollback, because an operator
@@ -62,8 +78,17 @@ public sealed interface Command {
       long expectedVersion,
       @Nullable RecordRollback expectedRollback,
       List<Integer> nodeIds,
-      List<Long> acceptedProcessIds)
-      implements ChangeWitnesses {}
+      List<Long> acceptedProcessIds,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) long minCatalogVersion)
+      implements ChangeWitnesses {
+    public ReplaceWitnesses(
+        long expectedVersion,
+        @Nullable RecordRollback expectedRollback,
+        List<Integer> nodeIds,
+        List<Long> acceptedProcessIds) {
+      this(expectedVersion, expectedRollback, nodeIds, acceptedProcessIds, 0);
+    }
+  }
 
   record ChangeCatalog(long requestId, CatalogChange change) implements Command {}
 

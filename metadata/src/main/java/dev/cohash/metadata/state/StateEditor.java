@@ -88,6 +88,7 @@ final class StateEditor {
     if (manifest.staleBounds() == null) {
       editStaleBounds(bounds -> bounds);
     }
+    manifest = upgradeManifest(manifest);
     familyRefresh = state.familyRefresh();
     placement = state.placement();
     membership = state.membership();
@@ -142,7 +143,7 @@ final class StateEditor {
               entries,
               PartitionEntry.EMPTY,
               Map.of(),
-              formatVersion < 5 ? null : StaleBounds.NONE);
+              formatVersion < 5 ? null : StaleBounds.NONE.withKnownRemovals(formatVersion >= 6));
     }
   }
 
@@ -247,7 +248,10 @@ final class StateEditor {
         && !Objects.equals(replacement.expectedRollback(), rollback)) {
       return;
     }
-    witnesses = original.resolveWitnesses().applyChange(change, catalogVersion + 1);
+    witnesses =
+        original
+            .resolveWitnesses()
+            .applyChange(change, Math.max(catalogVersion + 1, change.minCatalogVersion()));
     if (change instanceof Command.ReplaceWitnesses && witnesses.catalogVersion() > catalogVersion) {
       rollback = null;
     }
@@ -345,6 +349,10 @@ final class StateEditor {
         new AccessGrowth(previousCatalog, catalog)
             .findRoleIds(StaleBounds.listAffectedTableIds(manifest));
     return roleIds.isEmpty() ? bounds : bounds.restrictRoles(manifest, roleIds);
+  }
+
+  private Manifest upgradeManifest(Manifest stored) {
+    return formatVersion < 6 ? stored : StaleBounds.suspectRemovals(stored);
   }
 
   private void editStaleBounds(UnaryOperator<StaleBounds> edit) {
@@ -557,9 +565,10 @@ final class StateEditor {
     catalog = RoleEditor.mergeRoles(catalog, backup.catalog());
     catalogVersion++;
     lastTableId = backup.lastTableId();
-    manifest = backup.manifest();
+    manifest = upgradeManifest(backup.manifest());
     // The roles that this cluster had before the restore get their access now.
-    editStaleBounds(_ -> StaleBounds.restrictAllRoles(manifest));
+    editStaleBounds(
+        _ -> StaleBounds.restrictAllRoles(manifest).withKnownRemovals(formatVersion >= 6));
     familyRefresh = backup.familyRefresh();
     losses = backup.losses();
     restoreSource = indexFile;

@@ -63,7 +63,7 @@ public record Witnesses(
           expectedVersion == catalogVersion && !proposedNodeIds.isEmpty()
               ? new Witnesses(catalogVersion, proposedNodeIds, Set.of(), acceptedProcessIds)
               : this;
-      case Command.DropWitness(int nodeId) ->
+      case Command.DropWitness(int nodeId, _) ->
           listAllNodeIds().contains(nodeId)
               ? new Witnesses(
                   nextVersion,
@@ -75,7 +75,8 @@ public record Witnesses(
               long expectedVersion,
               _,
               List<Integer> ids,
-              List<Long> processIds) ->
+              List<Long> processIds,
+              _) ->
           expectedVersion == catalogVersion
               ? new Witnesses(nextVersion, Set.copyOf(ids), Set.of(), Set.copyOf(processIds))
               : this;
