@@ -27,6 +27,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** Runs statements and backslash commands on one connection, and prints their results. */
 final class ShellSession implements AutoCloseable {
@@ -214,13 +215,18 @@ final class ShellSession implements AutoCloseable {
   }
 
   /**
-   * The driver fetches rows in parts only without autocommit, and then begins a transaction if none
-   * is open. So the shell turns autocommit off for a query, and ends the transaction that it
-   * causes.
+   * The driver fetches rows in parts only by the extended protocol and without autocommit, and then
+   * begins a transaction if none is open. So the shell turns autocommit off for a query, and ends
+   * the transaction that it causes.
    */
   private void runStatement(String sql) throws IOException, SQLException {
     boolean isIdle = getTransactionState() == TransactionState.IDLE;
-    boolean hasOwnTransaction = isIdle && QUERY.matcher(sql).lookingAt();
+    boolean isQuery = QUERY.matcher(sql).lookingAt();
+    boolean hasOwnTransaction = isIdle && isQuery;
+    connection
+        .unwrap(BaseConnection.class)
+        .getQueryExecutor()
+        .setPreferQueryMode(isQuery ? PreferQueryMode.EXTENDED : PreferQueryMode.SIMPLE);
     connection.setAutoCommit(isIdle && !hasOwnTransaction);
     if (COPY.matcher(sql).lookingAt()) {
       copyRows(sql);

@@ -355,9 +355,10 @@ final class StatementExecutor {
       throw new SqlException(
           e.getSqlState(),
           e.getMessage(),
-          hint.replace(
-              Hints.ACCEPT_ESTIMATES,
-              "An export has every row. To export a labeled estimate, COPY a query that selects cohash_answer()."),
+          hint.replace("Increase cohash.deadline, or retry later.", "Retry later.")
+              .replace(
+                  Hints.ACCEPT_ESTIMATES,
+                  "An export has every row. To export a labeled estimate, COPY a query that selects cohash_answer()."),
           e);
     }
   }

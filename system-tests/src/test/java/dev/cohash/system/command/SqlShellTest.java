@@ -110,6 +110,23 @@ class SqlShellTest {
   }
 
   @Test
+  void runsQueriesOfEveryFormByTheExtendedProtocol() {
+    CommandResult result =
+        runSql(
+            "--format=csv",
+            "-c",
+            """
+        PREPARE next (integer) AS SELECT $1 + 1 AS n; EXECUTE next(1);
+        SELECT set_config('cohash.max_missing_groups', '3', false) AS n; SHOW cohash.max_missing_groups;
+        BEGIN; DECLARE numbers CURSOR FOR SELECT n FROM generate_series(4, 100) n; FETCH 2 FROM numbers; COMMIT;
+        (SELECT '?' AS n)""");
+
+    assertThat(result.output().lines())
+        .containsExactly(
+            "n", "2", "n", "3", "cohash.max_missing_groups", "3", "n", "4", "5", "n", "?");
+  }
+
+  @Test
   void exportsARequestedSample() {
     assertThat(
             runSql("--format=csv", "-c", "SET cohash.sample_percent = 50; SELECT id FROM sales")
