@@ -37,7 +37,8 @@ def accept_metadata() -> bool:
 with start_cluster(2, 4, 3) as cluster:
     coordinators, nodes = cluster.list_processes("coordinator"), cluster.list_processes("node")
     with cluster.open_connection() as admin:
-        admin.execute("CREATE ROLE maria; CREATE VIEW rates AS SELECT 1 AS rate; GRANT SELECT ON rates TO maria")
+        admin.execute("CREATE ROLE maria; CREATE VIEW rates AS SELECT 1 AS rate")
+        admin.execute("REVOKE SELECT ON rates FROM PUBLIC; GRANT SELECT ON rates TO maria")
         with pause_processes(coordinators):
             for coordinator in coordinators:
                 shutil.copytree(coordinator["data_directory"], coordinator["data_directory"] + ".old")
