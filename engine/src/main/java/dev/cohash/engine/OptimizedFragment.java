@@ -2,6 +2,7 @@ package dev.cohash.engine;
 
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.codec.WireCodec;
+import dev.cohash.common.memory.TransientCharge;
 import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
@@ -35,12 +36,18 @@ public record OptimizedFragment(
     @Nullable ExchangeSink sink) {
 
   static OptimizedFragment optimizeFragment(Fragment fragment) {
+    try (TransientCharge charge = new TransientCharge()) {
+      return optimizeFragment(fragment, charge);
+    }
+  }
+
+  private static OptimizedFragment optimizeFragment(Fragment fragment, TransientCharge charge) {
     Map<Integer, Table> tablesById = new HashMap<>();
     fragment.tables().forEach(table -> tablesById.put(table.id(), table));
     return new OptimizedFragment(
-        rewritePlan(fragment.plan(), tablesById, fragment.inputs()),
+        charge.addArray(rewritePlan(fragment.plan(), tablesById, fragment.inputs())),
         PartialResults.findPartitionRows(fragment)
-            .map(rows -> rewritePlan(rows, tablesById, fragment.inputs()))
+            .map(rows -> charge.addArray(rewritePlan(rows, tablesById, fragment.inputs())))
             .orElse(null),
         WireCodec.encodeValue(
             new Fragment(
@@ -54,7 +61,7 @@ public record OptimizedFragment(
                 fragment.rangeKeyIndexes()),
             Fragment.class),
         tablesById,
-        fragment.inputs().stream().map(Batch::toPackedBytes).toList(),
+        fragment.inputs().stream().map(Batch::toPackedBytes).map(charge::addArray).toList(),
         fragment.minUnitsPerPartition(),
         fragment.rangeKeyIndexes(),
         fragment.sink());

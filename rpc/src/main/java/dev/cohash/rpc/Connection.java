@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +37,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Channel channel;
   private final BiConsumer<Connection, Frame> receiver;
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private final BufferBudget.Account buffers;
   private volatile @Nullable Route route;
 
   // Confined to the channel's thread.
@@ -51,16 +50,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean isRetiredByPeer;
   private int silentCheckCount;
 
-  Connection(Channel channel, BiConsumer<Connection, Frame> receiver) {
+  @SuppressWarnings("FutureReturnValueIgnored")
+  Connection(Channel channel, BufferBudget budget, BiConsumer<Connection, Frame> receiver) {
     this.channel = channel;
     this.receiver = receiver;
-    int maxFrameBytes = Integer.BYTES + Frame.HEADER_BYTES + Transport.MAX_MESSAGE_BYTES;
+    buffers = budget.openAccount();
+    channel.closeFuture().addListener(_ -> buffers.closeAccount());
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, MAX_IDLE_TIME.toMillis(), TimeUnit.MILLISECONDS),
             new ReadObserver(),
-            new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, 4, 0, 4),
+            new FrameDecoder(),
             this);
   }
 
@@ -77,12 +78,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.route = route;
   }
 
-  /** Queues {@code frame} from any thread; returns false if the write queue is full. */
+  /** Queues {@code frame} from any thread; returns false if the write queues are full. */
   boolean writeFrame(Frame frame) {
-    if (queuedBytes.get() > Transport.MAX_MESSAGE_BYTES) {
+    if (!buffers.tryQueueBytes(getQueueCost(frame))) {
       return false;
     }
-    queuedBytes.addAndGet(getQueueCost(frame));
     if (channel.eventLoop().inEventLoop()) {
       writeWhenConnected(frame);
     } else {
@@ -110,7 +110,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     long queueCost = getQueueCost(frame);
     channel
         .writeAndFlush(frame.toBuffer(channel.alloc()))
-        .addListener(_ -> queuedBytes.addAndGet(-queueCost));
+        .addListener(_ -> buffers.releaseQueuedBytes(queueCost));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -207,6 +207,23 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       LOGGER.warn("Closing the connection with {}: {}", channel.remoteAddress(), cause.toString());
     }
     closeConnection();
+  }
+
+  /** Fails, which closes the connection, if the process has no room for an incomplete frame. */
+  private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    FrameDecoder() {
+      super(Integer.BYTES + Frame.HEADER_BYTES + Transport.MAX_MESSAGE_BYTES, 0, 4, 0, 4);
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input)
+        throws Exception {
+      Object frame = super.decode(context, input);
+      if (!buffers.setInboundBytes(frame == null ? input.readableBytes() : 0)) {
+        throw new IllegalStateException("the network buffers of this process are full");
+      }
+      return frame;
+    }
   }
 
   /** Observes bytes before framing, so that a large frame on a slow link counts as activity. */

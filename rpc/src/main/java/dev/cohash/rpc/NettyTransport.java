@@ -69,6 +69,7 @@ public final class NettyTransport implements Transport {
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final Map<Route, Connection> connections = new ConcurrentHashMap<>();
   private final Map<Route, Connection> acceptedBulkConnections = new ConcurrentHashMap<>();
+  private final BufferBudget bufferBudget = new BufferBudget(Runtime.getRuntime().maxMemory());
   private final InboundBudget inboundBudget =
       new InboundBudget(Math.min(MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 16));
   private final Map<Long, PendingRequest<?>> pendingRequests = new ConcurrentHashMap<>();
@@ -292,7 +293,7 @@ public final class NettyTransport implements Transport {
   @SuppressWarnings("FutureReturnValueIgnored")
   private Connection createConnection(Channel channel, boolean isClient) {
     security.secureChannel(channel, isClient);
-    Connection connection = new Connection(channel, this::receiveFrame);
+    Connection connection = new Connection(channel, bufferBudget, this::receiveFrame);
     channel.closeFuture().addListener(_ -> eventLoop.execute(() -> handleClose(connection)));
     return connection;
   }

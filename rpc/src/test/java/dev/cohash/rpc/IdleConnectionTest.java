@@ -41,7 +41,7 @@ class IdleConnectionTest {
   private EmbeddedChannel openChannel() {
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.freezeTime();
-    new Connection(channel, (_, frame) -> receivedFrames.add(frame))
+    new Connection(channel, new BufferBudget(1 << 30), (_, frame) -> receivedFrames.add(frame))
         .setRoute(new Connection.Route(Address.createLoopback(1), false));
     channel.pipeline().fireChannelActive();
     return channel;

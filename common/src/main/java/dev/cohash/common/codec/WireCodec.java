@@ -2,6 +2,8 @@ package dev.cohash.common.codec;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cohash.common.memory.TransientCharge;
+
 /**
  * Serializes messages and fragments. Stored data uses {@link Cbor} instead. {@link TypeCodecs}
  * lists the supported types and their layouts.
@@ -20,9 +22,11 @@ public final class WireCodec {
   }
 
   static byte[] encodeValue(Object value, TypeCodec<Object> codec) {
-    WireWriter writer = new WireWriter();
-    codec.writeValue(writer, value);
-    return writer.toBytes();
+    try (TransientCharge charge = new TransientCharge()) {
+      WireWriter writer = new WireWriter(charge);
+      codec.writeValue(writer, value);
+      return writer.toBytes();
+    }
   }
 
   /**

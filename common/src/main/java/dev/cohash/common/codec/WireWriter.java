@@ -1,21 +1,38 @@
 package dev.cohash.common.codec;
 
 import dev.cohash.common.memory.ArrayAllocator;
+import dev.cohash.common.memory.TransientCharge;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
-/** The output of one {@link WireCodec} value. */
+/**
+ * The output of one {@link WireCodec} value. A large one is kept in pieces, and copied only once.
+ */
 public final class WireWriter {
+  private static final int MIN_BUFFER_BYTES = 128;
   private static final int MAX_VARINT_BYTES = 10;
+
+  /** A buffer stops growing at this size, and a value of this size is a piece by itself. */
+  private static final int PIECE_BYTES = 128 << 10;
 
   /** The index of each {@link Interned} value, in the order in which their encodings end. */
   final Map<Object, Integer> internedIndexes = new HashMap<>();
 
-  private byte[] bytes = new byte[128];
+  private byte[] bytes = new byte[MIN_BUFFER_BYTES];
   private int size;
 
-  WireWriter() {}
+  private final TransientCharge charge;
+
+  /** The bytes that precede those of the buffer. */
+  private final List<ByteBuffer> pieces = new ArrayList<>();
+
+  WireWriter(TransientCharge charge) {
+    this.charge = charge;
+  }
 
   /** Writes a zigzag varint: 1 byte from -64 to 63, and 10 at most. */
   public void writeLong(long value) {
@@ -39,9 +56,14 @@ public final class WireWriter {
     }
   }
 
-  /** Writes the length of {@code value}, then its bytes. */
+  /** Writes the length of {@code value}, then its bytes, which must not change afterward. */
   public void writeBytes(byte[] value) {
     writeInt(value.length);
+    if (value.length >= PIECE_BYTES) {
+      endPiece(MIN_BUFFER_BYTES);
+      pieces.add(ByteBuffer.wrap(charge.addArray(value)));
+      return;
+    }
     reserveBytes(value.length);
     System.arraycopy(value, 0, bytes, size, value.length);
     size += value.length;
@@ -55,13 +77,32 @@ public final class WireWriter {
   }
 
   byte[] toBytes() {
-    return Arrays.copyOf(bytes, size);
+    if (pieces.isEmpty()) {
+      return Arrays.copyOf(bytes, size);
+    }
+    int length =
+        ArrayAllocator.checkLength(size + pieces.stream().mapToLong(ByteBuffer::remaining).sum());
+    charge.addBytes(length);
+    ByteBuffer result = ByteBuffer.allocate(length);
+    pieces.forEach(result::put);
+    return result.put(bytes, 0, size).array();
   }
 
+  /** {@code byteCount} is less than {@link #PIECE_BYTES}. */
   private void reserveBytes(int byteCount) {
-    if (bytes.length - size < byteCount) {
-      bytes =
-          Arrays.copyOf(bytes, ArrayAllocator.checkLength((long) size + byteCount + bytes.length));
+    if (bytes.length - size >= byteCount) {
+      return;
     }
+    if (bytes.length >= PIECE_BYTES) {
+      endPiece(PIECE_BYTES);
+    } else {
+      bytes = Arrays.copyOf(bytes, size + byteCount + bytes.length);
+    }
+  }
+
+  private void endPiece(int nextBufferBytes) {
+    pieces.add(ByteBuffer.wrap(charge.addArray(bytes), 0, size));
+    bytes = new byte[nextBufferBytes];
+    size = 0;
   }
 }

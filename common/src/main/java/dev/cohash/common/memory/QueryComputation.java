@@ -19,7 +19,7 @@ public final class QueryComputation {
   private static final Duration PAUSE_INTERVAL = Duration.ofMillis(2);
 
   /** A full pool must fail no light query. */
-  private static final long UNCHARGED_COPY_BYTES = 1 << 20;
+  static final long UNCHARGED_BYTES = 1 << 20;
 
   /** The heap outside the memory pool has room for the first buffers of this many threads. */
   private static final int MAX_UNCHARGED_THREAD_COUNT = 16;
@@ -35,6 +35,7 @@ public final class QueryComputation {
   private final MemoryAccount memory;
   private final LongSupplier allocatedBytes;
   private boolean isCopying;
+  private long retainedBytes;
 
   QueryComputation(MemoryAccount memory, LongSupplier allocatedBytes) {
     this.memory = memory;
@@ -127,7 +128,7 @@ public final class QueryComputation {
   public static <T> T runCharged(LongSupplier byteCount, Supplier<T> copy) {
     QueryComputation current = RUNNING.get(Thread.currentThread());
     long chargedBytes =
-        current == null || current.isCopying ? 0 : byteCount.getAsLong() - UNCHARGED_COPY_BYTES;
+        current == null || current.isCopying ? 0 : byteCount.getAsLong() - UNCHARGED_BYTES;
     if (current == null || chargedBytes <= 0) {
       return copy.get();
     }
@@ -139,6 +140,27 @@ public final class QueryComputation {
       current.isCopying = false;
       current.memory.releaseBytes(chargedBytes);
     }
+  }
+
+  /**
+   * Charges an allocated value to the query of this thread, if there is one, until its account
+   * closes.
+   */
+  public static void retainBytes(long byteCount) {
+    QueryComputation current = RUNNING.get(Thread.currentThread());
+    if (current != null) {
+      current.retainedBytes += byteCount;
+      if (current.retainedBytes > UNCHARGED_BYTES) {
+        current.memory.reserveAllocatedBytes(
+            ArrayFootprint.computeBytes(byteCount), QueryComputation::checkHeap);
+      }
+    }
+  }
+
+  /** Returns null if this thread runs no query. */
+  static @Nullable MemoryAccount openChildAccount() {
+    QueryComputation current = RUNNING.get(Thread.currentThread());
+    return current == null ? null : current.memory.openChild();
   }
 
   /** Returns whether this thread may survive a failed allocation. Allocates nothing. */

@@ -2,11 +2,16 @@ package dev.cohash.common.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.Literal;
@@ -19,15 +24,59 @@ import dev.cohash.common.vector.Batch;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class WireCodecTest {
+  record Texts(List<String> values) {}
+
+  @Test
+  void encodesRandomMixturesOfSmallAndLargeValues() {
+    for (int seed = 0; seed < 20; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Texts texts =
+          new Texts(
+              IntStream.range(0, 100)
+                  .mapToObj(
+                      index ->
+                          String.valueOf(index % 10)
+                              .repeat(
+                                  Math.max(0, (1 << random.nextInt(19)) + random.nextInt(-12, 2))))
+                  .toList());
+
+      assertThat(
+              WireCodec.decodeValue(WireCodec.encodeValue(texts, Texts.class), Texts.class)
+                  .equals(texts))
+          .as("seed %d", seed)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void chargesALargeEncodingToItsQuery() {
+    MemoryAccount memory = new MemoryPool(16 << 20).openAccount();
+    IntFunction<byte[]> encoder =
+        mebibytes ->
+            QueryComputation.runComputation(
+                memory,
+                () ->
+                    WireCodec.encodeValue(
+                        new Texts(Collections.nCopies(mebibytes, "x".repeat(1 << 20))),
+                        Texts.class));
+
+    assertThat(encoder.apply(4)).hasSizeGreaterThan(4 << 20);
+    assertThatThrownBy(() -> encoder.apply(12)).isInstanceOf(SqlException.class);
+    assertThat(memory.getReservedBytes()).isZero();
+  }
+
   private record Sample(
       boolean flag,
       int[][] matrix,

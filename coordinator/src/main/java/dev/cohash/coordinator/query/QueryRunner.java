@@ -10,6 +10,8 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.StaleBounds;
+import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.PlanNode;
@@ -114,6 +116,9 @@ public final class QueryRunner {
 
   /** Not null while EXPLAIN ANALYZE runs its query. */
   private @Nullable QueryProfile analyzedProfile;
+
+  /** Holds the folded constants of the current statement. */
+  private volatile MemoryAccount planMemory = MemoryPool.getProcessPool().openAccount();
 
   private volatile boolean cancelled;
   private volatile @Nullable QueryWaves runningQuery;
@@ -339,6 +344,7 @@ public final class QueryRunner {
   public void beginStatement(String sql, long receiptNanos) {
     statementSql = QueryLog.truncateText(sql);
     statementReceiptNanos = receiptNanos;
+    resetPlanMemory();
     beginRequest();
   }
 
@@ -351,6 +357,22 @@ public final class QueryRunner {
 
   public void endRequest() {
     isInRequest = false;
+    resetPlanMemory();
+  }
+
+  private void resetPlanMemory() {
+    planMemory.close();
+    planMemory = MemoryPool.getProcessPool().openAccount(user, this::handleRevocation);
+  }
+
+  /** Planning stops at its next checkpoint. A session that waits for its client holds no plan. */
+  private void handleRevocation() {
+    QueryWaves query = runningQuery;
+    if (query == null) {
+      planMemory.close();
+    } else {
+      query.cancelQuery();
+    }
   }
 
   /**
@@ -531,6 +553,7 @@ public final class QueryRunner {
 
   private <T> T runPlanningStep(Runnable check, Supplier<T> step) {
     return QueryComputation.runComputation(
+        planMemory,
         () -> Checkpoints.runWithCheck(new CoreThrottle.Owner(user, false), check, step));
   }
 
@@ -547,6 +570,7 @@ public final class QueryRunner {
   }
 
   private void checkCancellation() {
+    planMemory.checkRevocation();
     if (cancelled) {
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
@@ -716,6 +740,7 @@ public final class QueryRunner {
           "Increase cohash.deadline.",
           e);
     } catch (SqlException e) {
+      planMemory.checkRevocation();
       if (e.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
           && settings.getPinnedLoadVersion().isPresent()) {
         retentionCheck.checkRetained(

@@ -241,6 +241,7 @@ public final class Session implements ClientSession {
   @Override
   public void close() {
     services.sessions().removeSession(cancelKey);
+    queryRunner.endRequest();
     transaction.releaseResources(false);
     temporaryTables.close();
   }

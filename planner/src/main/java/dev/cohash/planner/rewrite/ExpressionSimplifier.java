@@ -67,12 +67,14 @@ public final class ExpressionSimplifier {
   }
 
   private static Expression foldConstant(Call call) {
+    Object value;
     try {
-      return new Literal(call.type(), ConstantEvaluator.evaluateConstant(call));
+      value = ConstantEvaluator.evaluateConstant(call);
     } catch (SqlException _) {
       // The engine raises the error if a row evaluates the call; a CASE may never select it.
       return call;
     }
+    return ConstantEvaluator.createFoldedLiteral(call.type(), value);
   }
 
   private static Expression negatePredicate(Expression predicate) {

@@ -58,7 +58,8 @@ public final class Constants {
       return Optional.empty();
     }
     return Optional.of(
-        new Literal(expression.type(), ConstantEvaluator.evaluateConstant(expression)));
+        ConstantEvaluator.createFoldedLiteral(
+            expression.type(), ConstantEvaluator.evaluateConstant(expression)));
   }
 
   /** Returns the value of {@code expression}; SQLSTATE 0A000, naming {@code role}, if it varies. */

@@ -18,6 +18,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +64,30 @@ final class HeavyQueryTest {
                       .containsEntry("_answer", "exact"));
       assertThat(cluster.processes().getProcesses())
           .allMatch(process -> process.findProcess().isPresent());
+    }
+  }
+
+  /** Whether a full heap ends a process depends on timing, so this requires that it never fills. */
+  @Test
+  void chargesLargePlansBeforeTheHeapFills(@TempDir Path directory) throws Exception {
+    try (ProcessCluster cluster = startCluster(directory);
+        Connection connection = cluster.openConnection(0)) {
+      Sql.execute(connection, "CREATE TABLE numbers AS SELECT generate_series(1, 100) AS id");
+      Sql.execute(connection, "SET cohash.answer_mode = exact; SET cohash.deadline = '2min'");
+
+      // The first plan exceeds the memory when it is encoded, and the second when it is folded.
+      for (int constantCount : List.of(200, 1200)) {
+        String sql =
+            IntStream.range(0, constantCount)
+                .mapToObj(index -> "id::text || '%d' = repeat('x', 1000000)".formatted(index))
+                .collect(Collectors.joining(" OR ", "SELECT count(*) FROM numbers WHERE ", ""));
+
+        Sql.assertSqlState("54000", () -> Sql.execute(connection, sql));
+        assertThat(directory.resolve("logs/coordinator-0.log"))
+            .content()
+            .doesNotContain("Resource Exhausted", "HeapGuard");
+      }
+      assertThat(Sql.queryColumn(connection, "SELECT max(id) FROM numbers")).containsExactly("100");
     }
   }
 

@@ -2,11 +2,14 @@ package dev.cohash.engine.expression.scalar;
 
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.memory.ArrayAllocator;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.query.UninterruptibleCalls;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.List;
@@ -28,6 +31,30 @@ public final class ConstantEvaluator {
       case Literal literal -> literal.value();
       case Call call -> evaluateCall(call);
       default -> throw new IllegalArgumentException(expression + " is not constant");
+    };
+  }
+
+  /**
+   * Returns a literal of a computed {@code value}, which is charged, since it may be far larger
+   * than its statement.
+   */
+  public static Literal createFoldedLiteral(DataType type, @Nullable Object value) {
+    long byteCount = estimateBytes(value);
+    if (byteCount > ArrayAllocator.BOXED_VALUE_BYTES) {
+      QueryComputation.retainBytes(byteCount);
+    }
+    return new Literal(type, value);
+  }
+
+  private static long estimateBytes(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case BigDecimal number -> number.unscaledValue().bitLength() / Byte.SIZE;
+      case List<?> elements ->
+          elements.stream()
+              .mapToLong(element -> ArrayAllocator.BOXED_VALUE_BYTES + estimateBytes(element))
+              .sum();
+      case null, default -> 0;
     };
   }
 
