@@ -18,6 +18,7 @@ import dev.cohash.storage.delta.RowRemoval;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Disk;
+import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
@@ -196,7 +197,9 @@ public final class ReplicaStore implements AutoCloseable {
               checkState(steps.size() == 1, "staging id %s has %s steps", stagingId, steps.size());
               try (Scratch scratch = scratchFactory.get()) {
                 results.put(
-                    partitionIndex, inspector.inspectStep(base.get(), steps.getFirst(), scratch));
+                    partitionIndex,
+                    PageChecksums.runRead(
+                        () -> inspector.inspectStep(base.get(), steps.getFirst(), scratch)));
               }
             }
           });

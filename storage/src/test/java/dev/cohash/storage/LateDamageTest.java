@@ -4,7 +4,6 @@ import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
@@ -21,10 +20,8 @@ import dev.cohash.storage.staging.SpaceEstimator;
 import dev.cohash.storage.staging.StagingArea;
 import dev.cohash.storage.staging.StagingScrubber;
 import dev.cohash.storage.staging.StagingWriter;
-import dev.cohash.storage.table.TableSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,17 +38,12 @@ class LateDamageTest {
   /** A disk whose damage need not come from a write, as when the device returns other bytes. */
   private static final class DecayingDisk extends Disk {
     boolean hidesWrites;
-    volatile boolean isEvicted;
+
     Path deviceDirectory;
 
     @Override
     public FileTime readChangeTime(Path file) {
       return hidesWrites ? FileTime.fromMillis(1) : super.readChangeTime(file);
-    }
-
-    @Override
-    public boolean isResident(MemorySegment memory) {
-      return !isEvicted;
     }
 
     @Override
@@ -109,21 +101,12 @@ class LateDamageTest {
   }
 
   @Test
-  void verifiesAStreamAgainAfterItsPagesWereEvicted() {
+  void verifiesAPageThatTheDeviceReturnsAgain() {
     disk.hidesWrites = true;
     try (ReplicaStore store = loadAndRead()) {
       damageFile(getFirstFile());
-      disk.isEvicted = true;
-      TableSnapshot table = loader.getSnapshot(store, 0).getTable(TestSchema.CUSTOMERS);
-      Stopwatch stopwatch = Stopwatch.createStarted();
 
-      assertThatThrownBy(
-              () -> {
-                while (stopwatch.elapsed().toSeconds() < 60) {
-                  store.readSnapshots(() -> table.getSegment(0).findColumn(0));
-                }
-              })
-          .isInstanceOf(SqlException.class);
+      assertThatThrownBy(() -> readPartition(store)).isInstanceOf(SqlException.class);
 
       assertThat(store.getReplicaStates()).isEmpty();
     }

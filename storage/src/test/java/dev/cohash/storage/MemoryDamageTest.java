@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,11 +40,6 @@ class MemoryDamageTest {
     @Override
     public FileTime readChangeTime(Path file) {
       return FileTime.fromMillis(1);
-    }
-
-    @Override
-    public boolean isResident(MemorySegment memory) {
-      return true;
     }
 
     @Override
@@ -132,6 +128,30 @@ class MemoryDamageTest {
 
       assertThat(Bytes.computeChecksum(run)).isEqualTo(checksum);
       assertThatThrownBy(snapshot::verifyChecksums).isInstanceOf(SqlException.class);
+      assertThat(store.getReplicaStates()).isEmpty();
+    }
+  }
+
+  @Test
+  void aReadAfterARestartVerifiesOnlyItsOwnPagesWithAll64Bits() throws IOException {
+    createStore(directory).close();
+    try (ReplicaStore store = new ReplicaStore(directory, new SilentDisk());
+        Arena arena = Arena.ofConfined()) {
+      PartitionSnapshot snapshot = loader.getSnapshot(store, 0);
+      MemorySegment run = mapExtent(snapshot.getVersion().runs().getFirst(), arena);
+      String content = new String(run.toArray(Bytes.BYTE), StandardCharsets.ISO_8859_1);
+      flipBits(run, content.indexOf("note 20000"), CRC32C_POLYNOMIAL);
+      TableSnapshot table = snapshot.getTable(TestSchema.CUSTOMERS);
+      IntFunction<Object> reader =
+          row ->
+              new ColumnReader(2, DataType.TEXT)
+                  .readRange(table, row, 1)
+                  .getValue(DataType.TEXT, 0);
+
+      assertThat(store.readSnapshots(() -> reader.apply(5))).isEqualTo("note 5");
+      assertThat(store.getReplicaStates()).containsOnlyKeys(0);
+      // Callers outside a read rely on the first verification too.
+      assertThatThrownBy(() -> reader.apply(20_000)).isInstanceOf(SqlException.class);
       assertThat(store.getReplicaStates()).isEmpty();
     }
   }

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Decides which runs to merge and which files to empty. See journal/compaction.md. */
@@ -43,6 +44,11 @@ final class CompactionPolicy {
   private static final long MIN_SCHEDULED_ROW_COUNT = 1 << 20;
 
   private static final int MAX_UNMERGED_RUN_COUNT = 4;
+
+  private static final long MIN_CONVERTED_RUN_SIZE = 1 << 20;
+
+  /** A conversion is optional, so it needs free space of this multiple of the replica's size. */
+  private static final int CONVERSION_SPACE_FACTOR = 4;
 
   private static final long SMALL_FILE_SIZE = 16 << 20;
   private static final int MAX_SMALL_FILE_COUNT = 16;
@@ -137,6 +143,23 @@ final class CompactionPolicy {
             && runs.size() - grownRuns.start <= MAX_UNMERGED_RUN_COUNT
         ? new RunRange(firstDueIndex, firstDueIndex + 1, true)
         : grownRuns;
+  }
+
+  /**
+   * Returns the first large run without page checksums, if the disk has ample room, or else none.
+   */
+  static RunRange chooseRunToConvert(PartitionSnapshot snapshot, LongSupplier freeByteCount) {
+    List<Run> runs = snapshot.getRuns();
+    for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
+      if (snapshot.getVersion().runs().get(runIndex).length() >= MIN_CONVERTED_RUN_SIZE
+          && runs.get(runIndex).getSegments().stream().anyMatch(Segment::lacksPageChecksums)) {
+        boolean hasRoom =
+            freeByteCount.getAsLong() / CONVERSION_SPACE_FACTOR
+                > snapshot.getVersion().getByteCount();
+        return new RunRange(runIndex, hasRoom ? runIndex + 1 : runIndex, hasRoom);
+      }
+    }
+    return RunRange.selectSuffix(snapshot, runs.size());
   }
 
   /**

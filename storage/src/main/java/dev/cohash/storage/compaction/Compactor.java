@@ -9,6 +9,7 @@ import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.partition.PartitionVersion;
@@ -108,6 +109,9 @@ public final class Compactor {
     RunRange runs =
         CompactionPolicy.chooseRuns(
             snapshot, new SplittableRandom(limitSeed + snapshot.getPartitionIndex()).nextDouble());
+    if (runs.isEmpty()) {
+      runs = CompactionPolicy.chooseRunToConvert(snapshot, replicas::measureFreeBytes);
+    }
     return mustAwaitTurn(snapshot, runs) ? CompactionPolicy.chooseGrownRuns(snapshot) : runs;
   }
 
@@ -217,7 +221,10 @@ public final class Compactor {
           tasks.add(
               new Task(
                   snapshot.getPartitionIndex(),
-                  rewriteRuns(snapshot, runs, pass.erasure, file, scratch)));
+                  runs.isEmpty()
+                      ? null
+                      : PageChecksums.runRead(
+                          () -> rewriteRuns(snapshot, runs, pass.erasure, file, scratch))));
         } catch (CorruptDataException exception) {
           LOGGER.error("Cannot compact partition {}", snapshot.getPartitionIndex(), exception);
           continue;
@@ -233,15 +240,13 @@ public final class Compactor {
     }
   }
 
-  private @Nullable RunRewrite rewriteRuns(
+  private RunRewrite rewriteRuns(
       PartitionSnapshot snapshot,
       RunRange runs,
       Erasure erasure,
       DataFileWriter file,
       Scratch scratch) {
-    if (runs.isEmpty()) {
-      return null;
-    }
+
     if (runs.reclaimsGarbage()) {
       for (Extent run : snapshot.getVersion().runs().subList(runs.start(), runs.end())) {
         // Copying a file for a tiny part of it would cost far more than it frees.

@@ -1,12 +1,15 @@
 package dev.cohash.storage.file;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A buffered little-endian stream that tracks its position and a running checksum. */
 public final class ByteOutput implements AutoCloseable {
@@ -18,6 +21,7 @@ public final class ByteOutput implements AutoCloseable {
   private final Object target;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_SIZE).order(LITTLE_ENDIAN);
   private final WideChecksum checksum = new WideChecksum();
+  private @Nullable PageChecksumBuilder pageChecksums;
   private long flushedByteCount;
   private long checksumStart;
   private int checksummedPosition;
@@ -88,6 +92,26 @@ public final class ByteOutput implements AutoCloseable {
     checksum.reset();
     checksummedPosition = buffer.position();
     checksumStart = getPosition();
+    pageChecksums = null;
+  }
+
+  /** Like {@link #beginChecksum}, for a stream that may end with {@link #writePageChecksums}. */
+  public void beginPagedChecksum() {
+    beginChecksum();
+    pageChecksums = new PageChecksumBuilder();
+  }
+
+  /** Returns the number of bytes written since {@link #beginChecksum}. */
+  public long getChecksummedByteCount() {
+    return getPosition() - checksumStart;
+  }
+
+  /** Writes an i64 for each page since {@link #beginPagedChecksum}; see {@link PageChecksums}. */
+  public void writePageChecksums() {
+    updateChecksum();
+    ImmutableLongArray checksums = requireNonNull(pageChecksums).build();
+    pageChecksums = null;
+    checksums.forEach(this::writeLong);
   }
 
   /** Returns the {@link WideChecksum} of the bytes written since {@link #beginChecksum}. */
@@ -132,6 +156,9 @@ public final class ByteOutput implements AutoCloseable {
 
   private void updateChecksum() {
     checksum.update(buffer.array(), checksummedPosition, buffer.position() - checksummedPosition);
+    if (pageChecksums != null) {
+      pageChecksums.addBytes(buffer.array(), checksummedPosition, buffer.position());
+    }
     checksummedPosition = buffer.position();
   }
 }

@@ -60,7 +60,7 @@ public final class Bytes {
   }
 
   /** A read fault inside the checksum's intrinsic would crash the JVM; inside a copy it throws. */
-  static void updateChecksum(
+  private static void updateChecksum(
       Checksum checksum, MemorySegment memory, long start, long end, byte[] buffer) {
     for (long offset = start; offset < end; offset += buffer.length) {
       int length = (int) Math.min(buffer.length, end - offset);

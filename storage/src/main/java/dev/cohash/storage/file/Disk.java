@@ -134,11 +134,6 @@ public class Disk {
     }
   }
 
-  /** Returns whether all of a mapped range is in the page cache. */
-  public boolean isResident(MemorySegment memory) {
-    return !memory.isMapped() || memory.isLoaded();
-  }
-
   /** Opens a file for reads that bypass the page cache. */
   protected FileChannel openDirectChannel(Path file) throws IOException {
     try {

@@ -321,36 +321,19 @@ public final class PartitionSnapshot {
 
   /** Like {@link #verifyChecksums}, for the extents that {@code filter} accepts. */
   public void verifyExtents(Predicate<Extent> filter) {
-    visitExtents(filter, Run::verifyChecksums, this::readFrame);
-  }
-
-  /** Among the extents that {@code filter} accepts, trusts no verified range that lost a page. */
-  public void expireEvictedPages(Predicate<Extent> filter, Predicate<MemorySegment> isResident) {
-    visitExtents(
-        filter,
-        run -> run.expireEvictedPages(isResident),
-        frame -> {
-          if (!isResident.test(frame.getMemory())) {
-            readFrame(frame);
-          }
-        });
+    for (Extent extent : Iterables.filter(version.listExtents(), filter::test)) {
+      Run run = runsByExtent.get(extent);
+      if (run != null) {
+        run.verifyChecksums();
+      } else {
+        readFrame(extent);
+      }
+    }
   }
 
   /** Makes every later {@link #getTable} fail, for the readers that still hold this snapshot. */
   public void markCorrupt(CorruptDataException exception) {
     corruption = exception;
-  }
-
-  private void visitExtents(
-      Predicate<Extent> filter, Consumer<Run> runVisitor, Consumer<Extent> frameVisitor) {
-    for (Extent extent : Iterables.filter(version.listExtents(), filter::test)) {
-      Run run = runsByExtent.get(extent);
-      if (run != null) {
-        runVisitor.accept(run);
-      } else {
-        frameVisitor.accept(extent);
-      }
-    }
   }
 
   private List<Segment> applyPatches(Run run, List<Extent> patches) {
@@ -381,7 +364,8 @@ public final class PartitionSnapshot {
 
   private DeletionSet openDeletionSet(Extent extent) {
     PageChecksums pages =
-        new PageChecksums(
+        PageChecksums.computeChecksums(
+            extent.getMemory(),
             extent.getMemory(),
             0,
             extent,

@@ -7,39 +7,28 @@ import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices when bytes that passed their checksum may have changed since. Mapped bytes change if the
- * file is written, which advances its change time, or if a page is evicted and read from the device
- * again. Both are far cheaper to observe than a checksum is to compute. See
- * journal/damage-after-first-use.md. Thread-safe.
+ * Notices when another program writes or deletes a data file, which advances its change time. That
+ * is far cheaper to observe than a checksum is to compute. See journal/damage-after-first-use.md.
+ * Thread-safe.
  */
 final class DamageDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageDetector.class);
-
-  /** The searches for evicted pages are this many times their duration apart: 1% of one core. */
-  private static final int EVICTION_SEARCH_PAUSE_FACTOR = 100;
-
-  /** A smaller extent is first tested with its whole file, which saves many system calls. */
-  private static final long SMALL_EXTENT_BYTE_COUNT = 1 << 20;
 
   private final Disk disk;
   private final Supplier<List<PartitionSnapshot>> openSnapshots;
   private final Map<DataFile, FileTime> verifiedChangeTimes = new ConcurrentHashMap<>();
   private final Set<DataFile> missingFiles = ConcurrentHashMap.newKeySet();
-  private volatile long nextEvictionSearchNanos = System.nanoTime();
 
   DamageDetector(Disk disk, Supplier<List<PartitionSnapshot>> openSnapshots) {
     this.disk = disk;
@@ -70,36 +59,6 @@ final class DamageDetector {
             verifyIfChanged(file);
           }
         });
-  }
-
-  /** Has whatever lost a page since the last search verified before its next use. */
-  void expireEvictedPages() {
-    if (System.nanoTime() - nextEvictionSearchNanos >= 0) {
-      searchEvictedPages();
-    }
-  }
-
-  private synchronized void searchEvictedPages() {
-    long startNanos = System.nanoTime();
-    if (startNanos - nextEvictionSearchNanos < 0) {
-      return;
-    }
-    Map<DataFile, Boolean> residencyByFile = new HashMap<>();
-    Set<Extent> visitedExtents = new HashSet<>();
-    Predicate<Extent> mayBeEvicted =
-        extent ->
-            (extent.length() >= SMALL_EXTENT_BYTE_COUNT
-                    || !residencyByFile.computeIfAbsent(
-                        extent.file(), file -> disk.isResident(file.getMemory())))
-                && visitedExtents.add(extent);
-    inspectSnapshots(snapshot -> snapshot.expireEvictedPages(mayBeEvicted, disk::isResident));
-    long endNanos = System.nanoTime();
-    // The cap keeps a pause of the process from postponing the next search by minutes.
-    nextEvictionSearchNanos =
-        endNanos
-            + Math.min(
-                EVICTION_SEARCH_PAUSE_FACTOR * (endNanos - startNanos),
-                Duration.ofSeconds(2).toNanos());
   }
 
   /** Records the change time last, so that concurrent readers wait for the outcome. */

@@ -104,6 +104,10 @@ public final class ReplicaSet {
     return context;
   }
 
+  public long measureFreeBytes() {
+    return disk.measureFreeBytes(directory.getPath());
+  }
+
   public DataFileWriter createFile() {
     return directory.createFile();
   }
@@ -159,7 +163,7 @@ public final class ReplicaSet {
    * may have derived from damaged bytes.
    */
   public <T> T readVerified(Supplier<T> reader) {
-    damageDetector.expireEvictedPages();
+
     long initialCorruptionCount = corruptionCount.get();
     try {
       return PageChecksums.runRead(reader);
@@ -172,7 +176,7 @@ public final class ReplicaSet {
    * Drops the replicas that were damaged after their verification, as far as that is cheap to see.
    */
   public void detectDamage() {
-    damageDetector.expireEvictedPages();
+
     damageDetector.verifyChangedFiles();
   }
 

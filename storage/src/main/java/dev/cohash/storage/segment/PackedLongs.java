@@ -3,7 +3,6 @@ package dev.cohash.storage.segment;
 import static dev.cohash.storage.file.Bytes.LONG;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.kernel.BitUnpacker;
 import dev.cohash.storage.kernel.PackedValues;
@@ -23,7 +22,7 @@ public final class PackedLongs {
   static final int CODING_SHIFT = 9;
 
   private static final int BLOCK_SHIFT = 10;
-  private static final int CACHE_LINE_SIZE = 64;
+
   private static final int MAX_VERIFIED_ROWS_PER_VALUE = 256;
   private static final int MIN_PREFETCHED_ROW_COUNT = 256;
   private static final int MAX_PREFETCHED_ROW_COUNT = 32 * BLOCK_ROW_COUNT;
@@ -151,8 +150,6 @@ public final class PackedLongs {
 
   /**
    * Verifies the headers and values of {@code [start, start + count)}, and loads their cache lines.
-   * Java has no prefetch instruction, but a loop that only loads overlaps several times as many
-   * cache misses as one that also unpacks.
    */
   public void loadRange(int start, int count) {
     if (count == 0) {
@@ -167,24 +164,12 @@ public final class PackedLongs {
       long descriptor = run.get(LONG, locateHeader(index) + DESCRIPTOR_OFFSET);
       long bitOffset = getBitOffset(descriptor, index);
       if (index == start || (bitOffset >>> 3) - end > MAX_BLOCK_GAP) {
-        loadBytes(first, end, prefetches);
+        pages.verifyScannedRange(first, end, prefetches);
         first = bitOffset >>> 3;
       }
       end = (bitOffset + (long) length * getWidth(descriptor) + 7) >>> 3;
     }
-    loadBytes(first, end, prefetches);
-  }
-
-  private void loadBytes(long first, long end, boolean prefetches) {
-    long bits = 0;
-    for (long offset = first; prefetches && offset < end; offset += CACHE_LINE_SIZE) {
-      bits += run.get(Bytes.BYTE, offset);
-    }
-    if (bits == Long.MIN_VALUE) {
-      // Unreachable, but the compiler cannot tell, and so keeps the loads.
-      throw new AssertionError(bits);
-    }
-    pages.verifyRange(first, end);
+    pages.verifyScannedRange(first, end, prefetches);
   }
 
   /** As {@link #decodeLongs}, for codes and ordinals. */

@@ -8,11 +8,10 @@ import dev.cohash.storage.file.PageChecksums;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * The segments that {@link RunWriter} wrote together. The directory is verified on opening, and
- * each stream before its first use; each read verifies the pages that it uses again. Thread-safe.
+ * each read verifies the pages that it uses. Thread-safe.
  */
 public final class Run {
   private final MemorySegment memory;
@@ -22,6 +21,7 @@ public final class Run {
   private final Consumer<CorruptDataException> corruptionListener;
   private final List<Segment> segments;
   private final PageChecksums directoryPages;
+  private final boolean isBucketed;
 
   /** The offset of the streams' CRC-32s, which end the directory. Older runs have none. */
   private final long highChecksumsOffset;
@@ -52,6 +52,7 @@ public final class Run {
       offset = parsed[segmentIndex].getDirectoryEnd();
     }
     this.segments = List.of(parsed);
+    this.isBucketed = parsed.length > 0 && parsed[0].isBucketed();
     this.highChecksumsOffset = offset;
   }
 
@@ -61,21 +62,13 @@ public final class Run {
 
   /** Returns whether the segments are in bucket order; either all are or none is. */
   public boolean isBucketed() {
-    return !segments.isEmpty() && segments.getFirst().isBucketed();
+    return isBucketed;
   }
 
   /** Computes every checksum again, whether or not it was verified before. */
   public void verifyChecksums() {
     verifyDirectory();
     segments.forEach(Segment::verifyStreams);
-  }
-
-  /** Verifies the directory, and each stream before its next use, if a page of it was evicted. */
-  public void expireEvictedPages(Predicate<MemorySegment> isResident) {
-    if (!isResident.test(memory.asSlice(directoryOffset))) {
-      verifyDirectory();
-    }
-    segments.forEach(segment -> segment.closeEvictedStreams(isResident));
   }
 
   /** Verifies the directory, unless the current read already has. */
@@ -93,7 +86,14 @@ public final class Run {
 
   /** The result takes offsets in the run. */
   PageChecksums computePageChecksums(MemorySegment slice) {
-    return new PageChecksums(slice, slice.address() - memory.address(), source, corruptionListener);
+    return PageChecksums.computeChecksums(
+        memory, slice, slice.address() - memory.address(), source, corruptionListener);
+  }
+
+  /** Likewise, for a stream that stores them. */
+  PageChecksums readPageChecksums(MemorySegment stream) {
+    return PageChecksums.readChecksums(
+        memory, stream, stream.address() - memory.address(), source, corruptionListener);
   }
 
   /** {@code streamNumber} counts through all segments. */

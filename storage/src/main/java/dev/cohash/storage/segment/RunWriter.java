@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *              streamEntry* tail
  * tail       = layout [from format version 6, unless it is 0: tombstoneCount:i32]
  *              [for the kind BUCKETED: the first row of each bucket, and rowCount, as i32]
- * streamEntry = endOffset:i64 crc32c:i32 encoding:u8 hasNulls:u8 parentColumn:i16
+ * streamEntry = endOffset:i64 crc32c:i32 encoding:u8 flags:u8 parentColumn:i16
+ * flags      = 1 if the stream has NULLs, plus 2 if it ends with page checksums (from format version 6)
  * </pre>
  *
  * <p>A segment has one stream per column, in a {@link ColumnEncoding}, and then the join index if
@@ -73,7 +74,7 @@ public final class RunWriter {
   }
 
   private record Stream(
-      long endOffset, long checksum, ColumnEncoding encoding, boolean hasNulls, int parentColumn) {}
+      long endOffset, long checksum, ColumnEncoding encoding, int flags, int parentColumn) {}
 
   private record SegmentEntry(
       SegmentKind kind,
@@ -117,12 +118,13 @@ public final class RunWriter {
                   TableLayout.NONE,
                   rowCount,
                   source.openColumn(index),
-                  buffer)
+                  buffer,
+                  true)
               : new Stream(
                   output.getPosition() - run.runStart,
                   0,
                   ColumnEncoding.UNCHANGED,
-                  false,
+                  0,
                   TableLayout.NONE));
     }
     run.segments.add(
@@ -172,15 +174,16 @@ public final class RunWriter {
       int parentColumn = hasJoinIndex ? layout.findOmittedKeySource(columnIndex) : TableLayout.NONE;
       DataType type = layout.types().get(columnIndex);
       streams.add(
-          writeStream(type, parentColumn, rowCount, source.openColumn(columnIndex), buffer));
+          writeStream(
+              type, parentColumn, rowCount, source.openColumn(columnIndex), buffer, isStored));
     }
     if (hasJoinIndex) {
       ColumnSource parents = source.openColumn(TableLayout.PARENT_COLUMN);
-      streams.add(writeStream(DataType.INTEGER, TableLayout.NONE, rowCount, parents, buffer));
+      streams.add(writeStream(DataType.INTEGER, TableLayout.NONE, rowCount, parents, buffer, true));
     }
     if (isStored && layout.hasKeyIndex()) {
       ColumnSource entries = source.openColumn(TableLayout.KEY_INDEX_COLUMN);
-      streams.add(writeStream(DataType.BIGINT, TableLayout.NONE, rowCount, entries, buffer));
+      streams.add(writeStream(DataType.BIGINT, TableLayout.NONE, rowCount, entries, buffer, true));
     }
     segments.add(new SegmentEntry(kind, layout, rowCount, offset, streams, tail));
   }
@@ -203,7 +206,7 @@ public final class RunWriter {
             .writeLong(stream.endOffset)
             .writeInt((int) stream.checksum)
             .writeByte(stream.encoding.ordinal());
-        output.writeByte(stream.hasNulls ? 1 : 0).writeShort(stream.parentColumn);
+        output.writeByte(stream.flags).writeShort(stream.parentColumn);
       }
       segment.layout.writeLayout(output);
       segment.tail.forEach(output::writeInt);
@@ -215,10 +218,19 @@ public final class RunWriter {
   }
 
   private Stream writeStream(
-      DataType type, int parentColumn, int rowCount, ColumnSource source, long[] buffer) {
+      DataType type,
+      int parentColumn,
+      int rowCount,
+      ColumnSource source,
+      long[] buffer,
+      boolean isStored) {
     ColumnEncoding encoding =
         parentColumn == TableLayout.NONE ? chooseEncoding(type, source) : ColumnEncoding.PARENT_KEY;
-    output.beginChecksum();
+    if (isStored) {
+      output.beginPagedChecksum();
+    } else {
+      output.beginChecksum();
+    }
     PackedLongsWriter values = new PackedLongsWriter(output, runStart);
     if (encoding == ColumnEncoding.TEXT || encoding == ColumnEncoding.DECIMAL_TEXT) {
       writeText(type, rowCount, source, values, buffer);
@@ -241,12 +253,13 @@ public final class RunWriter {
       }
       values.writeHeaders();
     }
+    int flags = values.hasNulls() ? Segment.NULLS_FLAG : 0;
+    if (isStored && output.getChecksummedByteCount() > Segment.MAX_UNPAGED_STREAM_SIZE) {
+      output.writePageChecksums();
+      flags |= Segment.PAGE_CHECKSUMS_FLAG;
+    }
     return new Stream(
-        output.getPosition() - runStart,
-        output.finishChecksum(),
-        encoding,
-        values.hasNulls(),
-        parentColumn);
+        output.getPosition() - runStart, output.finishChecksum(), encoding, flags, parentColumn);
   }
 
   private static ColumnEncoding chooseEncoding(DataType type, ColumnSource source) {

@@ -15,7 +15,6 @@ import dev.cohash.storage.file.PageChecksums;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * objects.
  */
 public final class Segment {
+  static final int NULLS_FLAG = 1;
+  static final int PAGE_CHECKSUMS_FLAG = 2;
+
+  /** A stream of up to this size has no page checksums, and is verified whole. */
+  static final long MAX_UNPAGED_STREAM_SIZE = 2L * PageChecksums.PAGE_SIZE;
+
   private static final int ROW_COUNT_OFFSET = 1;
   private static final int FIRST_STREAM_OFFSET = 5;
   private static final int STREAM_COUNT_OFFSET = 13;
@@ -34,7 +39,7 @@ public final class Segment {
   private static final int STREAM_ENTRY_SIZE = 16;
   private static final int CHECKSUM_OFFSET = 8;
   private static final int ENCODING_OFFSET = 12;
-  private static final int HAS_NULLS_OFFSET = 13;
+  private static final int FLAGS_OFFSET = 13;
   private static final int PARENT_COLUMN_OFFSET = 14;
 
   private static final List<SegmentKind> KINDS = List.of(SegmentKind.values());
@@ -233,8 +238,8 @@ public final class Segment {
   }
 
   /**
-   * Returns a verified column, or the join index for {@link TableLayout#PARENT_COLUMN}. Returns
-   * null for a column that was added after this segment was written.
+   * Returns a column, or the join index for {@link TableLayout#PARENT_COLUMN}. Returns null for a
+   * column that was added after this segment was written.
    */
   public @Nullable StoredColumn findColumn(int columnIndex) {
     Segment source = getSource(columnIndex);
@@ -298,24 +303,40 @@ public final class Segment {
     }
   }
 
-  void closeEvictedStreams(Predicate<MemorySegment> isResident) {
-    for (int streamIndex = 0; streamIndex < streams.length; streamIndex++) {
-      if (streams[streamIndex] != null && !isResident.test(getStream(streamIndex))) {
-        streams[streamIndex] = null;
-      }
+  /** Returns whether a long stream was written before format version 6. */
+  public boolean lacksPageChecksums() {
+    return IntStream.range(0, streams.length)
+        .anyMatch(
+            index ->
+                !hasStreamFlag(index, PAGE_CHECKSUMS_FLAG)
+                    && getStream(index).byteSize() > MAX_UNPAGED_STREAM_SIZE);
+  }
+
+  private boolean hasStreamFlag(int streamIndex, int flag) {
+    return (memory.get(BYTE, getEntryOffset(streamIndex) + FLAGS_OFFSET) & flag) != 0;
+  }
+
+  private PageChecksums openPages(int streamIndex) {
+    if (hasStreamFlag(streamIndex, PAGE_CHECKSUMS_FLAG)) {
+      return run.readPageChecksums(getStream(streamIndex));
     }
+    PageChecksums pages = run.computePageChecksums(getStream(streamIndex));
+    verifyStream(streamIndex);
+    return pages;
   }
 
   private StoredColumn openStream(int streamIndex) {
-    PageChecksums pages = run.computePageChecksums(getStream(streamIndex));
-    verifyStream(streamIndex);
-    long end = memory.get(LONG, getEntryOffset(streamIndex));
-    boolean hasNulls = memory.get(BYTE, getEntryOffset(streamIndex) + HAS_NULLS_OFFSET) != 0;
+    // What is derived from the directory here outlasts the current read.
+    run.verifyDirectoryPages();
+    PageChecksums pages = openPages(streamIndex);
+    long end = pages.getEndOffset();
+    boolean hasNulls = hasStreamFlag(streamIndex, NULLS_FLAG);
     ColumnEncoding encoding = getEncoding(streamIndex);
     if (encoding != ColumnEncoding.TEXT && encoding != ColumnEncoding.DECIMAL_TEXT) {
       return new StoredColumn(
           encoding, new PackedLongs(memory, pages, end, getRowCount(), hasNulls), null, null, null);
     }
+    pages.verifyRange(end - Integer.BYTES, end);
     int entryCount = memory.get(INT, end - Integer.BYTES);
     PackedLongs codes =
         new PackedLongs(memory, pages, end - Integer.BYTES, getRowCount(), hasNulls);

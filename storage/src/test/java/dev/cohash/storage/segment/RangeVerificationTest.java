@@ -111,7 +111,8 @@ class RangeVerificationTest {
   private static TextColumn openColumn(byte[] bytes, int alignment) {
     MemorySegment memory = MemorySegment.ofArray(bytes);
     PageChecksums pages =
-        new PageChecksums(memory.asSlice(alignment), (long) alignment - PAGE_SIZE, "run", _ -> {});
+        PageChecksums.computeChecksums(
+            memory, memory.asSlice(alignment), (long) alignment - PAGE_SIZE, "run", _ -> {});
     MemorySegment run = memory.asSlice(PAGE_SIZE);
     long end = run.byteSize() - Integer.BYTES;
     int entryCount = run.get(Bytes.INT, end);

@@ -78,6 +78,7 @@ class DeletedRowsTest {
     }
     assertThat((long) bytes.size()).isEqualTo(DeletionSet.measureBytes(rows));
     MemorySegment memory = MemorySegment.ofArray(bytes.toByteArray());
-    return new DeletionSet(memory, new PageChecksums(memory, 0, "a set", _ -> {}));
+    return new DeletionSet(
+        memory, PageChecksums.computeChecksums(memory, memory, 0, "a set", _ -> {}));
   }
 }
