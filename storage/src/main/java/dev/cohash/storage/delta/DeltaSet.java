@@ -76,7 +76,7 @@ public final class DeltaSet {
 
   /** Adds rows without counting them in the statistics. */
   void addRun(MemorySegment memory, Object source) {
-    Run run = new Run(memory, source, dictionaries, _ -> {});
+    Run run = new Run(memory, false, source, dictionaries, _ -> {});
     run.verifyChecksums();
     for (Segment segment : run.getSegments()) {
       if (segment.getKind() == SegmentKind.STEP_BOUNDARY) {

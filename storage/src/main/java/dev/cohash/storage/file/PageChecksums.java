@@ -33,7 +33,7 @@ public final class PageChecksums {
   private final PageResidency residency;
 
   private PageChecksums(
-      MemorySegment extent,
+      boolean loadsPages,
       MemorySegment memory,
       long startOffset,
       Object source,
@@ -44,24 +44,24 @@ public final class PageChecksums {
     this.corruptionListener = corruptionListener;
     checksums = new long[Math.toIntExact(Math.ceilDiv(memory.byteSize(), PAGE_SIZE))];
     verificationNanos = new long[checksums.length];
-    residency = new PageResidency(extent, memory, checksums.length);
+    residency = new PageResidency(loadsPages, memory, checksums.length);
   }
 
   /**
    * Computes the checksums of {@code memory}. Call this before its stored checksum is verified,
    * which then vouches for them. Error messages name {@code source}.
    *
-   * @param extent contains {@code memory}
+   * @param loadsPages whether to read pages explicitly, instead of by page faults
    * @param startOffset that of the first byte of {@code memory} in {@link #verifyRange}
    */
   public static PageChecksums computeChecksums(
-      MemorySegment extent,
+      boolean loadsPages,
       MemorySegment memory,
       long startOffset,
       Object source,
       Consumer<CorruptDataException> corruptionListener) {
     PageChecksums pages =
-        new PageChecksums(extent, memory, startOffset, source, corruptionListener);
+        new PageChecksums(loadsPages, memory, startOffset, source, corruptionListener);
     byte[] buffer = new byte[(int) Math.min(PAGE_SIZE, memory.byteSize())];
     long nowNanos = System.nanoTime();
     try {
@@ -82,7 +82,7 @@ public final class PageChecksums {
    * ByteOutput#writePageChecksums}. Reads only that table. Damage to it fails the check of a page.
    */
   public static PageChecksums readChecksums(
-      MemorySegment extent,
+      boolean loadsPages,
       MemorySegment stream,
       long startOffset,
       Object source,
@@ -91,7 +91,7 @@ public final class PageChecksums {
         stream.byteSize() - Math.ceilDiv(stream.byteSize(), PAGE_SIZE + Long.BYTES) * Long.BYTES;
     PageChecksums pages =
         new PageChecksums(
-            extent, stream.asSlice(0, contentSize), startOffset, source, corruptionListener);
+            loadsPages, stream.asSlice(0, contentSize), startOffset, source, corruptionListener);
     try {
       pages.residency.loadMemory(stream.asSlice(contentSize));
       MemorySegment.copy(

@@ -12,8 +12,6 @@ import java.util.Arrays;
  * journal/cold-reads.md. Thread-safe: a race repeats a system call.
  */
 final class PageResidency {
-  /** For a smaller extent, system calls would cost more than page faults and 64-bit checksums. */
-  private static final long MIN_TRACKED_EXTENT_SIZE = 1 << 20;
 
   /** The kernel is asked about this many pages at once. */
   private static final int CHUNK_PAGE_COUNT = 32;
@@ -46,10 +44,10 @@ final class PageResidency {
 
   private long scanMissNanos;
 
-  /** {@code extent} contains {@code memory}. */
-  PageResidency(MemorySegment extent, MemorySegment memory, int pageCount) {
+  /** Unless {@code loadsPages}, it makes no system call, and assumes that pages get evicted. */
+  PageResidency(boolean loadsPages, MemorySegment memory, int pageCount) {
     this.memory = memory;
-    isTracked = extent.isMapped() && extent.byteSize() >= MIN_TRACKED_EXTENT_SIZE;
+    isTracked = loadsPages && memory.isMapped();
     states = new byte[pageCount];
     confirmationNanos = new long[Math.ceilDiv(pageCount, CHUNK_PAGE_COUNT)];
     scanMissNanos = System.nanoTime() - Long.MAX_VALUE / 2;
@@ -79,7 +77,7 @@ final class PageResidency {
     }
   }
 
-  /** Reads another part of the extent. */
+  /** Reads another part of the same mapping. */
   void loadMemory(MemorySegment slice) {
     if (isTracked) {
       slice.load();

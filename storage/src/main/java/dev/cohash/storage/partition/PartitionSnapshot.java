@@ -43,7 +43,13 @@ public final class PartitionSnapshot {
       new SnapshotContext(
           new SharedDictionaries(0), Set.of(), (_, _, _) -> {}, new BucketPolicy(Long.MAX_VALUE));
 
+  /**
+   * For a smaller partition, system calls would cost more than page faults and 64-bit checksums.
+   */
+  private static final long MIN_EXPLICITLY_LOADED_SIZE = 1 << 20;
+
   private final PartitionVersion version;
+  private final boolean loadsPages;
   private final SnapshotContext context;
   private final List<Run> runs = new ArrayList<>();
 
@@ -63,6 +69,7 @@ public final class PartitionSnapshot {
   public PartitionSnapshot(
       PartitionVersion version, SnapshotContext context, @Nullable PartitionSnapshot related) {
     this.version = version;
+    this.loadsPages = version.getByteCount() >= MIN_EXPLICITLY_LOADED_SIZE;
     this.context = context;
     Map<Integer, List<Segment>> segmentsByTableId = new HashMap<>();
     for (Extent extent :
@@ -347,9 +354,10 @@ public final class PartitionSnapshot {
     return segments;
   }
 
-  private static Run openRun(int partitionIndex, Extent extent, SnapshotContext context) {
+  private Run openRun(int partitionIndex, Extent extent, SnapshotContext context) {
     return new Run(
         extent.getMemory(),
+        loadsPages,
         extent,
         context.dictionaries(),
         createListener(partitionIndex, extent, context));
@@ -365,7 +373,7 @@ public final class PartitionSnapshot {
   private DeletionSet openDeletionSet(Extent extent) {
     PageChecksums pages =
         PageChecksums.computeChecksums(
-            extent.getMemory(),
+            loadsPages,
             extent.getMemory(),
             0,
             extent,

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  */
 public final class Run {
   private final MemorySegment memory;
+  private final boolean loadsPages;
   private final Object source;
   private final long directoryOffset;
   private final SharedDictionaries dictionaries;
@@ -28,13 +29,16 @@ public final class Run {
 
   /**
    * Error messages name {@code source}; {@code corruptionListener} learns of each corrupt stream.
+   * For {@code loadsPages}, see {@link PageChecksums#computeChecksums}.
    */
   public Run(
       MemorySegment memory,
+      boolean loadsPages,
       Object source,
       SharedDictionaries dictionaries,
       Consumer<CorruptDataException> corruptionListener) {
     this.memory = memory;
+    this.loadsPages = loadsPages;
     this.source = source;
     this.dictionaries = dictionaries;
     this.corruptionListener = corruptionListener;
@@ -87,13 +91,13 @@ public final class Run {
   /** The result takes offsets in the run. */
   PageChecksums computePageChecksums(MemorySegment slice) {
     return PageChecksums.computeChecksums(
-        memory, slice, slice.address() - memory.address(), source, corruptionListener);
+        loadsPages, slice, slice.address() - memory.address(), source, corruptionListener);
   }
 
   /** Likewise, for a stream that stores them. */
   PageChecksums readPageChecksums(MemorySegment stream) {
     return PageChecksums.readChecksums(
-        memory, stream, stream.address() - memory.address(), source, corruptionListener);
+        loadsPages, stream, stream.address() - memory.address(), source, corruptionListener);
   }
 
   /** {@code streamNumber} counts through all segments. */

@@ -23,7 +23,7 @@ class PageResidencyTest {
         Arena arena = Arena.ofConfined()) {
       file.setLength((long) PAGE_COUNT * PageChecksums.PAGE_SIZE);
       MemorySegment memory = Disk.mapFile(path, arena);
-      PageResidency residency = new PageResidency(memory, memory, PAGE_COUNT);
+      PageResidency residency = new PageResidency(true, memory, PAGE_COUNT);
       long startNanos = System.nanoTime();
       residency.loadPages(100, 101, true, startNanos);
       residency.markVerified(100);

@@ -112,7 +112,7 @@ class RangeVerificationTest {
     MemorySegment memory = MemorySegment.ofArray(bytes);
     PageChecksums pages =
         PageChecksums.computeChecksums(
-            memory, memory.asSlice(alignment), (long) alignment - PAGE_SIZE, "run", _ -> {});
+            false, memory.asSlice(alignment), (long) alignment - PAGE_SIZE, "run", _ -> {});
     MemorySegment run = memory.asSlice(PAGE_SIZE);
     long end = run.byteSize() - Integer.BYTES;
     int entryCount = run.get(Bytes.INT, end);

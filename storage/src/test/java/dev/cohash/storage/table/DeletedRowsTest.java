@@ -79,6 +79,6 @@ class DeletedRowsTest {
     assertThat((long) bytes.size()).isEqualTo(DeletionSet.measureBytes(rows));
     MemorySegment memory = MemorySegment.ofArray(bytes.toByteArray());
     return new DeletionSet(
-        memory, PageChecksums.computeChecksums(memory, memory, 0, "a set", _ -> {}));
+        memory, PageChecksums.computeChecksums(false, memory, 0, "a set", _ -> {}));
   }
 }
