@@ -85,7 +85,66 @@ In the second, `coordinator_without_snapshot_blocks_writes` failed, because a re
 - **The coordinator that exited once** in `FormatCompatibilityTest` has not recurred, and its cause is unknown.
 - **`FinalPlanDeadlineTest`** failed once at a load average of 150, beside other builds: its first wave ended with the minimum of 2 partitions, where the test requires 3. It did so again in a plain CI run, so that case now accepts 2. I blamed the load for a failure between those two as well, before reading the message: the test required NULL where [two broadcasts now have weights](changed-fault-tests.md#a-count-over-two-broadcasts).
 
+## The second round: 586 scripts
+
+With twice the scripts, `.ci/run` took 34 to 47 minutes. The target became 20. A model did this work on 8 cores of a busy machine, so again only CPU times compare.
+
+### The JIT
+
+CPU seconds of a whole script, servers included, one run each with the AOT cache. "Late C2" has no C1 profiles and thresholds in the millions.
+
+| Script | Default | C1 only | Late C2 |
+|---|---:|---:|---:|
+| Start and stop of one coordinator and two nodes | 22.7 | 11.7 | |
+| `copy_refuses_escape_option` | 21 | 13 | 18 |
+| `named_key_class_cast` | 26 | 16 | 22 |
+| `total_of_broadcast_groups_too_low` | 48 | 26 | 35 |
+| `groups_at_threshold_undercover` | 52 | 32 | 40 |
+| `relisted_node_follows_clone` | 60 | 39 | 54 |
+| `unrelated_drop_fails_large_write` | 102 | 185 | |
+| `least_of_estimates_undercovers` | 129 | 213 | |
+| `several_limits_ignore_missing_rows` | 135 | 212 | |
+
+I hoped that late C2 would suit every script, but it gains only half as much as C1. And C1 costs the heavy scripts more: one timed out, and one missed its trigger.
+So C1 is the default, with a list of exceptions. The first round had rejected C1 because users run C2. The scripts with deadlines, those on shared clusters, the heavy ones
+and all Java tests' own JVMs still run it. The fault tests' servers use C1; before, C2's threads took 27% of the servers' time in the system tests.
+
+With C1, no further flag made a start cheaper than 13.5 s: five times the compile thresholds 13.5, no huge pages and no check of the cache 13.4, no bytecode verification 13.2, no inlining 16.9.
+Warm-ups were not skipped, because their class loading would move into the first query's deadline.
+
+The options reach every release through a `JAVA_HOME` whose `java` is a wrapper. `JAVA_TOOL_OPTIONS` alone would print a line to standard error, where scripts look for warnings.
+
+### Shared clusters
+
+A script that only sends SQL takes about 1 s of CPU time on a warm cluster, against 13 on a new one. The first 162 such scripts took 1,680 s, without their clusters' starts.
+
+The estimate had been 261 scripts. But batch ids survive `DROP TABLE`, and the loader derives them from its files, so its scripts cannot share a cluster.
+Those with roles, load versions or system views stay apart too. Prefixing their ids would have changed what they test.
+
+A pool that any script leases from would start a cluster for each shape and concurrent script, and a script's predecessors would differ between runs.
+So the scripts form fixed sequences, each with one cluster.
+
+The comparison after each reset found one script that I had misclassified: it stopped its cluster through a variable of another name. A script now gets only connections.
+
+### Scheduling
+
+Scripts had been pinned to 3 cores, two to a core, which allowed 21 at a time however many slept. Now they float, with `-XX:ActiveProcessorCount=3`.
+Reserved cores had been idle whenever their script slept; a priority gives the script the same preference, and the rest to others.
+
+Disjoint CPU sets would leave the Java tests about 14 cores, on which their longest path exceeds the target. So the barrier became admission: a script starts only while cores are idle.
+
+My first version counted time at a lower priority as idle. Beside a few background builds it admitted 30 scripts to a machine that the Java tests had already filled.
+The load reached 300, and tests of both kinds timed out.
+
+### What was not worth it
+
+- **Compiling once.** With C1 in Maven's JVM, a build of all classes takes 48 s of CPU time. Sharing one would save about 1% of a run.
+- **pytest.** The scripts are programs with exit codes, and what they need is the scheduler, which pytest-xdist lacks.
+- **The AOT cache for the system tests' servers.** They would have to wait for its recording, to save an estimated 2%.
+
+`bin/test` had never run the storage module's test with a small heap, because `-Dtest` disabled that profile. It does now.
+
 ## Open
 
-- On 2 cores, these CPU times mean about 90 minutes for `bin/test`, and about three hours for `.ci/run`. Neither was run there.
-- The target of 15 minutes is missed.
+- A whole run has not been tried on 2 cores. Its CPU time means about four hours there.
+- Scripts of the loader could share clusters if nothing of a load outlived its table.
