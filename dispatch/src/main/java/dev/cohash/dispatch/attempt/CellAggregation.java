@@ -66,6 +66,9 @@ public final class CellAggregation implements ResultSource {
   /** The stalled partitions that were hedged, and whose tokens have not been refunded. */
   private PartitionSet refundable = PartitionSet.EMPTY;
 
+  /** When the hedges of a write last ignored earlier refusals. */
+  private long repetitionNanos;
+
   private int hedgeCount;
   private boolean hasProbedMembers;
 
@@ -87,6 +90,7 @@ public final class CellAggregation implements ResultSource {
     isWrite = assignment.task().isWrite();
     replicatedHedgeDelayNanos = Math.max(MIN_STRAGGLER_DELAY_NANOS, assignment.timeoutNanos() / 8);
     startNanos = eventLoop.getTimeNanos();
+    repetitionNanos = startNanos;
     group =
         new AttemptGroup(
             requester,
@@ -352,7 +356,7 @@ public final class CellAggregation implements ResultSource {
 
   /** Assigns partitions that no live attempt requests. This duplicates no work, so it is free. */
   private void assignPartitions(PartitionSet partitions) {
-    Map<Integer, List<Address>> candidates = findCandidates(partitions);
+    Map<Integer, List<Address>> candidates = findCandidates(partitions, group.getAllAttempts());
     Purpose purpose = group.getAllAttempts().isEmpty() ? Purpose.FIRST : Purpose.FAILOVER;
     ReplicaAssigner.assignPartitions(candidates)
         .forEach((node, assigned) -> startAttempt(node, assigned, purpose));
@@ -365,7 +369,7 @@ public final class CellAggregation implements ResultSource {
 
   private void hedgePartitions(PartitionSet partitions, boolean isSpeculative) {
     Map<Address, PartitionSet> hedges =
-        ReplicaAssigner.assignPartitions(findCandidates(partitions));
+        ReplicaAssigner.assignPartitions(findCandidates(partitions, group.getAllAttempts()));
     hedges.keySet().removeIf(node -> group.getPeerStatus(node) != PeerStatus.RESPONSIVE);
     hedges.forEach(
         (node, hedged) -> {
@@ -385,12 +389,21 @@ public final class CellAggregation implements ResultSource {
    * They instead go only to members that have finished their own partitions.
    */
   private void hedgeOnIdleMembers(PartitionSet partitions) {
+    // A member that has refused a partition may have recovered since.
+    boolean asksAgain =
+        eventLoop.getTimeNanos() - repetitionNanos > group.getDownTimeout().toNanos();
+    if (asksAgain) {
+      repetitionNanos = eventLoop.getTimeNanos();
+    }
     Map<Address, PartitionSet> hedges =
-        ReplicaAssigner.assignPartitions(findCandidates(partitions));
+        ReplicaAssigner.assignPartitions(
+            findCandidates(
+                partitions, asksAgain ? group.getActiveAttempts() : group.getAllAttempts()));
     group.getActiveAttempts().forEach(attempt -> hedges.remove(attempt.getPeer()));
     hedges.forEach(
         (node, hedged) -> {
           hedgeCount += hedged.getCount();
+          refundable = refundable.plus(hedged);
           startAttempt(node, hedged, Purpose.REPLICA_HEDGE);
         });
   }
@@ -439,8 +452,12 @@ public final class CellAggregation implements ResultSource {
     group.startAttempt(node, partitions, purpose, null);
   }
 
-  /** Returns, for each partition that has any, the best replicas that have not been asked yet. */
-  private Map<Integer, List<Address>> findCandidates(PartitionSet partitions) {
+  /**
+   * Returns, for each partition that has any, the best replicas that {@code attempts} have not
+   * asked.
+   */
+  private Map<Integer, List<Address>> findCandidates(
+      PartitionSet partitions, List<Attempt> attempts) {
     Map<Integer, List<Address>> candidates = new LinkedHashMap<>();
     if (partitions.isEmpty()) {
       return candidates;
@@ -456,7 +473,7 @@ public final class CellAggregation implements ResultSource {
     }
     int[] loadPercents = getLoadPercents();
     Map<Address, PartitionSet> asked = new LinkedHashMap<>();
-    for (Attempt attempt : group.getAllAttempts()) {
+    for (Attempt attempt : attempts) {
       PartitionSet covered = attempt.getPartitions().plus(attempt.getProgress().unavailable());
       asked.merge(attempt.getPeer(), covered, PartitionSet::plus);
     }
@@ -469,7 +486,8 @@ public final class CellAggregation implements ResultSource {
         Address member = members.get(memberIndex);
         int rank =
             Math.max(
-                ranks[memberIndex], loadPercents[memberIndex] < minLoadPercent ? COLD_RANK : 0);
+                ranks[memberIndex],
+                !isWrite && loadPercents[memberIndex] < minLoadPercent ? COLD_RANK : 0);
         if (rank <= bestRank
             && !asked.getOrDefault(member, PartitionSet.EMPTY).contains(partitionIndex)) {
           if (rank < bestRank) {

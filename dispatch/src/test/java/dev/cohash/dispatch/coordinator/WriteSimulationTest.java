@@ -170,6 +170,46 @@ class WriteSimulationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hedgesAgainOnAReplicaThatHasRefusedOrLackedMemory(boolean hasRefused) {
+    cluster.backends[0].hangingPartitions.add(0);
+    SimulatedBackend other = cluster.backends[cluster.getReplicas(0).getLast()];
+    SimulatedWrite write = SimulatedWrite.startWrite(cluster, "loader");
+    cluster.simulation.runFor(ofSeconds(4));
+    if (hasRefused) {
+      other.absentPartitions.add(0);
+    } else {
+      failWriters(other, () -> true, createContentionError());
+    }
+    cluster.simulation.runFor(ofSeconds(20));
+    assertThat(write.result).isNotDone();
+    other.absentPartitions.clear();
+    other.sink = null;
+
+    assertThat(write.awaitSuccess(ofSeconds(10))).isTrue();
+  }
+
+  /** Only queries warm a restarted node, and there may be none. */
+  @Test
+  void restartedNodeGetsItsShare() {
+    IntStream.range(0, 100).forEach(_ -> cluster.runQuery());
+    cluster.nodes[0].close();
+    cluster.startNode(0);
+    cluster.simulation.runFor(ofSeconds(5));
+
+    assertThat(SimulatedWrite.startWrite(cluster, "loader").awaitSuccess(ofSeconds(5))).isTrue();
+    assertThat(cluster.backends[0].executedStepCount).isEqualTo(4);
+  }
+
+  @Test
+  void replicaThatCatchesUpDoesNotRepeatAHedgedPartition() {
+    cluster.backends[0].applyTimeNanos = ofMillis(1_400).toNanos();
+
+    assertThat(SimulatedWrite.startWrite(cluster, "loader").awaitSuccess(ofSeconds(5))).isTrue();
+    assertThat(cluster.getExecutionCount()).isEqualTo(cluster.partitionCount);
+  }
+
   /** The revocation precedes the end of any partition on the other nodes, in two cells. */
   @Test
   void revocationRepeatsOnlyThePartitionsOfItsNode() {
