@@ -119,7 +119,7 @@ class Runner:
         return get_name(path) in EXPECTATIONS["open_bugs"] and not self.options.control
 
     def run_job(self, job: Job, allocation: Allocation) -> dict[Path, Result]:
-        core_count = min(job.reserved_core_count or self.options.cores, len(allocation.cores))
+        core_count = min(self.options.cores, len(allocation.cores))
         # C2 costs a short script more CPU time than its code saves.
         java_options = [f"-XX:ActiveProcessorCount={core_count}", *([] if job.uses_c2 else ["-XX:TieredStopAtLevel=1"])]
         with tempfile.TemporaryDirectory(prefix="cohash-jdk-") as java_home:
@@ -128,7 +128,7 @@ class Runner:
                 **os.environ,
                 **{variable: self.releases[variable].result() for variable in job.release_variables},
                 "COHASH": COHASH,
-                "JAVA_HOME": java_home,
+                **({} if allocation.is_reserved else {"JAVA_HOME": java_home}),
                 "PYTHONPATH": str(DIRECTORY),
                 "PYTHONDONTWRITEBYTECODE": "1",
             }
