@@ -16,7 +16,7 @@ A model did this work.
 
 A whole column is too much for one row. So each segment compares the size of its changed columns with that of its changed rows and their descendants,
 by the mean of the table, and moves the rows if that is less than half. The cost is the smaller of the two, and no longer a multiple of the history.
-The mean underestimates a customer with very many orders, whose single update is still a move.
+The mean underestimates a customer with very many orders. So if the moves displace over four times the expected bytes, the step is planned again with the real ratio.
 
 A patch is written by the same gather as a merge, from the segment followed by the upserted rows.
 

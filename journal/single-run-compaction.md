@@ -27,7 +27,7 @@ A copied replica has all its runs in one file, where shrinking one frees nothing
 ## Unmapping
 
 Deleted files stay mapped until a garbage collection. A node requested one each minute above 1 GiB, and counted the files that retained versions keep for 15 minutes: full collections that freed nothing.
-It now counts only the others, checks every 5 s, backs off if a collection freed nothing, and lets G1 run it concurrently.
+It now counts only the others, collects from 256 MiB and at most every 30 s, backs off if a collection freed nothing, and lets G1 run it concurrently.
 
 The retained versions themselves still keep every input of compaction. After a load of 36 batches, 555 MB of deleted files were mapped beside 349 MB of data.
 Less would need older versions that read the merged runs, or a shorter retention.

@@ -87,6 +87,38 @@ class CorrectionTest {
   }
 
   @Test
+  void anUpdateOfOneCustomerWithManyOrdersKeepsThem() {
+    DeltaEncoder encoder = new DeltaEncoder(RetailRows.CATALOG);
+    List<List<Object>> customers =
+        LongStream.range(0, 20_000)
+            .mapToObj(key -> List.<Object>of(key, "retail", "north"))
+            .toList();
+    List<List<Object>> orders =
+        LongStream.range(0, 20_000)
+            .mapToObj(key -> List.<Object>of(key, 7L, LocalDate.EPOCH, "online", key))
+            .toList();
+    List<List<Object>> update = List.of(List.of(7L, "wholesale", "north"));
+    try (ReplicaStore store = new ReplicaStore(directory, disk, policy)) {
+      loadDelta(
+          store,
+          encoder.encodeDelta(
+              Map.of(
+                  CUSTOMERS,
+                  createBatch(CUSTOMERS, customers),
+                  ORDERS,
+                  createBatch(ORDERS, orders))));
+
+      loadDelta(
+          store,
+          encoder.encodeDelta(
+              Map.of(CUSTOMERS, createBatch(CUSTOMERS, update)), Set.of(CUSTOMERS), Map.of()));
+
+      assertThat(getSnapshot(store).getVersion().patches()).hasSize(1);
+      assertThat(getSnapshot(store).getTable(ORDERS).hasDeletedRows()).isFalse();
+    }
+  }
+
+  @Test
   void deletingTheOldestMonthFreesItsSpaceAndKeepsTheLaterRuns() throws IOException {
     try (ReplicaStore store =
         new ReplicaStore(directory, disk, new BucketPolicy(Long.MAX_VALUE, RUN_ORDER_COUNT))) {
@@ -241,5 +273,9 @@ class CorrectionTest {
       content.append(Files.readString(file, StandardCharsets.ISO_8859_1));
     }
     return content.toString();
+  }
+
+  private static Batch createBatch(int tableId, List<List<Object>> rows) {
+    return Batch.fromRows(RetailRows.CATALOG.getTable(tableId).getColumnTypes(), rows);
   }
 }

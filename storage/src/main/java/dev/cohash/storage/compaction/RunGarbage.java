@@ -28,6 +28,9 @@ record RunGarbage(
     long tombstoneCount,
     long clusteredCount,
     double patchedFraction) {
+  /** Replaced streams slow no query, and further patches of the same columns add none. */
+  private static final double PATCH_WEIGHT = 0.4;
+
   static List<RunGarbage> measureRuns(PartitionSnapshot snapshot) {
     Map<Integer, TableSnapshot> tables = snapshot.getTables();
     Set<Integer> parentTableIds = findParentTableIds(snapshot);
@@ -85,9 +88,9 @@ record RunGarbage(
         .collect(Collectors.toSet());
   }
 
-  /** Returns about the share of the run that {@link RunShrinker} would free. */
+  /** Returns about the share of the run that {@link RunShrinker} would free, with weights. */
   double getReclaimableFraction() {
-    return (double) (deletedCount - tombstoneCount) / rowCount + patchedFraction;
+    return (double) (deletedCount - tombstoneCount) / rowCount + PATCH_WEIGHT * patchedFraction;
   }
 
   /** The same, for consecutive rows only. It is 0 after the run has been shrunk. */

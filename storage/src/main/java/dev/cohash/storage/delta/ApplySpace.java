@@ -41,7 +41,8 @@ public record ApplySpace(long retainedBytes, long temporaryBytes, long sortedRow
       return NONE;
     }
     RootKeyUpdate keyUpdate = new RootKeyUpdate(base, step.findRootKeys(base));
-    return new UpdatePlan(base, step, new RowRemoval(base, step, scratch), keyUpdate, scratch)
+    return UpdatePlan.createPlan(
+            base, step, new RowRemoval(base, step, scratch), keyUpdate, scratch)
         .estimateSpace();
   }
 

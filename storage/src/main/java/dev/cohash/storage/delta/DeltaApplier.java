@@ -58,7 +58,7 @@ public final class DeltaApplier {
     this.scratch = scratch;
     keyUpdate = new RootKeyUpdate(base, deltas.findRootKeys(base));
     removal = new RowRemoval(base, deltas, scratch);
-    plan = new UpdatePlan(base, deltas, removal, keyUpdate, scratch);
+    plan = UpdatePlan.createPlan(base, deltas, removal, keyUpdate, scratch);
     deletedRows = plan.computeDeletedRows();
   }
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * How the upserts and new split keys of a step change the stored rows. An upserted row keeps its
@@ -34,6 +35,9 @@ final class UpdatePlan {
   private record TablePlan(
       TableLayout layout, TableSnapshot table, Bitmap moved, Bitmap displaced) {}
 
+  /** Descendants of this multiple of their mean size cause a second plan. */
+  private static final double MAX_SIZE_ERROR = 4;
+
   private final PartitionSnapshot base;
   private final RowRemoval removal;
   private final Scratch scratch;
@@ -42,13 +46,44 @@ final class UpdatePlan {
   private final Map<Integer, Bitmap> absorbedUpserts = new HashMap<>();
   private final List<RowComparison.Patch> patches = new ArrayList<>();
 
-  UpdatePlan(
+  /** What the plan assumes for the size of a row with its descendants, relative to the mean. */
+  private final double sizeFactor;
+
+  /** The assumed size of the upserted rows that move for their own changes, with descendants. */
+  private double expectedByteCount;
+
+  static UpdatePlan createPlan(
       PartitionSnapshot base,
       DeltaSet deltas,
       RowRemoval removal,
       RootKeyUpdate keyUpdate,
       Scratch scratch) {
+    UpdatePlan plan = new UpdatePlan(base, deltas, removal, keyUpdate, 1, scratch);
+    double displacedByteCount =
+        plan.tables.values().stream()
+            .filter(table -> !table.displaced.isEmpty())
+            .mapToDouble(
+                table ->
+                    (double) measureTable(table.table)
+                        / table.table.getOrdinalCount()
+                        * table.displaced.countBits(0, Integer.MAX_VALUE))
+            .sum();
+    return plan.expectedByteCount > 0
+            && displacedByteCount > MAX_SIZE_ERROR * plan.expectedByteCount
+        ? new UpdatePlan(
+            base, deltas, removal, keyUpdate, displacedByteCount / plan.expectedByteCount, scratch)
+        : plan;
+  }
+
+  private UpdatePlan(
+      PartitionSnapshot base,
+      DeltaSet deltas,
+      RowRemoval removal,
+      RootKeyUpdate keyUpdate,
+      double sizeFactor,
+      Scratch scratch) {
     this.base = base;
+    this.sizeFactor = sizeFactor;
     this.removal = removal;
     this.scratch = scratch;
     Map<Integer, Bitmap> splitRows = keyUpdate.findNewlySplitRows();
@@ -147,11 +182,11 @@ final class UpdatePlan {
               matches,
               candidates,
               scratch);
+      double rowByteCount = sizeFactor * measureSubtree(tableId) / table.getOrdinalCount();
       patches.addAll(
-          comparison.choosePatches(
-              rootKeys.listHashColumns(layout),
-              (double) measureSubtree(tableId) / table.getOrdinalCount(),
-              keptRows));
+          comparison.choosePatches(rootKeys.listHashColumns(layout), rowByteCount, keptRows));
+      expectedByteCount +=
+          rowByteCount * candidates.computeDifference(keptRows).countBits(0, Integer.MAX_VALUE);
       absorbedUpserts.put(tableId, comparison.findUpserts(keptRows));
     }
     moved = Bitmap.createUnion(moved, replaced.computeDifference(keptRows));
@@ -160,14 +195,16 @@ final class UpdatePlan {
 
   /** Returns the stored bytes of a table and of its descendants. */
   private long measureSubtree(int tableId) {
-    TableSnapshot table = base.findTable(tableId).orElse(TableSnapshot.EMPTY);
-    long byteCount = 0;
-    for (int index = 0; index < table.getSegmentCount(); index++) {
-      byteCount += table.getSegment(index).getByteCount();
-    }
+    long byteCount = measureTable(base.findTable(tableId).orElse(TableSnapshot.EMPTY));
     for (TableLayout layout : layouts) {
       byteCount += layout.parentTableId() == tableId ? measureSubtree(layout.tableId()) : 0;
     }
     return byteCount;
+  }
+
+  private static long measureTable(TableSnapshot table) {
+    return IntStream.range(0, table.getSegmentCount())
+        .mapToLong(index -> table.getSegment(index).getByteCount())
+        .sum();
   }
 }

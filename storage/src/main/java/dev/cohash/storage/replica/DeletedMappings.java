@@ -16,6 +16,9 @@ final class DeletedMappings {
   private static final int MAX_FILE_COUNT = 2000;
   private static final long MAX_BYTE_COUNT = 256 << 20;
 
+  /** The serial collector of a small node stops the process, so collections are spaced. */
+  private static final int MIN_SKIPPED_CHECK_COUNT = 5;
+
   /** Limits the backoff while a long read keeps the files mapped. */
   private static final int MAX_SKIPPED_CHECK_COUNT = 127;
 
@@ -26,8 +29,8 @@ final class DeletedMappings {
   /** The files that the last collection was meant to unmap. */
   private List<Mapping> collectedMappings = List.of();
 
-  private int backoffCheckCount;
-  private int skippedCheckCount;
+  private int backoffCheckCount = MIN_SKIPPED_CHECK_COUNT;
+  private int skippedCheckCount = MAX_SKIPPED_CHECK_COUNT;
 
   synchronized void addFile(DataFile file) {
     mappings.add(
@@ -42,20 +45,22 @@ final class DeletedMappings {
    */
   synchronized boolean checkCollection(Supplier<Set<Long>> retainedFileIds) {
     mappings.removeIf(mapping -> mapping.scope.refersTo(null));
+    boolean hasFailed =
+        isExcessive(collectedMappings.stream().filter(old -> !old.scope.refersTo(null)).toList());
+    backoffCheckCount = hasFailed ? backoffCheckCount : MIN_SKIPPED_CHECK_COUNT;
+    if (skippedCheckCount < backoffCheckCount) {
+      skippedCheckCount++;
+      return false;
+    }
     Set<Long> retainedIds = isExcessive(mappings) ? retainedFileIds.get() : Set.of();
     List<Mapping> unused =
         mappings.stream().filter(mapping -> !retainedIds.contains(mapping.fileId)).toList();
     if (!isExcessive(unused)) {
-      backoffCheckCount = 0;
       return false;
     }
-    boolean hasFailed =
-        isExcessive(collectedMappings.stream().filter(old -> !old.scope.refersTo(null)).toList());
-    if (hasFailed && skippedCheckCount++ <= backoffCheckCount) {
-      return false;
+    if (hasFailed) {
+      backoffCheckCount = Math.min(2 * backoffCheckCount, MAX_SKIPPED_CHECK_COUNT);
     }
-    backoffCheckCount =
-        hasFailed ? Math.min(2 * backoffCheckCount + 1, MAX_SKIPPED_CHECK_COUNT) : 0;
     skippedCheckCount = 0;
     collectedMappings = unused;
     return true;

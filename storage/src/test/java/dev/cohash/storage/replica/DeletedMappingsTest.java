@@ -33,6 +33,6 @@ class DeletedMappingsTest {
   @Test
   void backsOffWhileAReadKeepsTheFilesMapped() {
     assertThat(IntStream.range(0, 100).filter(_ -> mappings.checkCollection(Set::of)))
-        .containsExactly(0, 2, 5, 10, 19, 36, 69);
+        .containsExactly(0, 6, 17, 38, 79);
   }
 }
