@@ -20,11 +20,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -141,6 +145,47 @@ class CorrectionTest {
       assertThat(getSnapshot(store).getTable(ORDERS).getSegment(0).readTombstoneCount())
           .isPositive();
       RetailModel.assertDigest(getSnapshot(store), model.computeDigest());
+    }
+  }
+
+  @Test
+  void aPowerLossAtAnySyncOfAPatchOrShrinkLosesNothing() {
+    VolatileDisk volatileDisk = new VolatileDisk();
+    Path root = directory.resolve("store");
+    RetailModel small = new RetailModel(1, 1500);
+    List<TestLoader.Commit> commits = new ArrayList<>();
+    AtomicReference<List<Long>> committedDigest = new AtomicReference<>();
+    policy = new BucketPolicy(1, 500);
+    try (ReplicaStore store = new ReplicaStore(root, volatileDisk, policy)) {
+      IntStream.range(0, 3).forEach(_ -> loadDelta(store, small.insertOrders(500)));
+      committedDigest.set(small.computeDigest());
+      volatileDisk.setSyncListener(
+          () -> {
+            Path image = directory.resolve(UUID.randomUUID().toString());
+            long contentId = loader.getContentId(0);
+            volatileDisk.writeImage(root, image, true);
+            try (ReplicaStore recovered = new ReplicaStore(image, disk, policy)) {
+              commits.forEach(
+                  commit ->
+                      assertThat(commit.applyTo(recovered)).containsEntry(0, ApplyOutcome.APPLIED));
+              RetailModel.assertDigest(
+                  recovered.findSnapshot(0, contentId).orElseThrow(), committedDigest.get());
+            }
+          });
+      List<Supplier<Delta>> changes =
+          List.of(
+              () -> small.updateRows(ORDERS, _ -> true, row -> row.set(3, "phone")),
+              () -> small.deleteRows(ORDERS, row -> ((LocalDate) row.get(2)).toEpochDay() < 100));
+      for (Supplier<Delta> change : changes) {
+        commits.add(loader.stageBatch(store, Map.of(0, List.of(change.get()))));
+        committedDigest.set(small.computeDigest());
+        commits.getLast().applyTo(store);
+        store.dropStagedBatch(commits.getLast().stagingId());
+        store.compactReplicas();
+      }
+      assertThat(getSnapshot(store).getVersion().patches()).hasSize(2);
+      assertThat(getSnapshot(store).getTable(ORDERS).getSegment(0).readTombstoneCount())
+          .isPositive();
     }
   }
 
