@@ -59,6 +59,12 @@ public final class NumericMath {
   }
 
   public static BigDecimal computeExponential(BigDecimal exponent) {
+    BigDecimal result = SplitPower.findPower(null, exponent);
+    return result == null ? expandExponential(exponent) : result;
+  }
+
+  /** Computes the exponential with as many digits as it needs. */
+  static BigDecimal expandExponential(BigDecimal exponent) {
     double weight = exponent.doubleValue() * LOG10_OF_E;
     int scale = chooseScale(clampWeight(weight), exponent, exponent);
     return weight < -MAX_RESULT_DIGITS
@@ -97,6 +103,12 @@ public final class NumericMath {
   }
 
   public static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
+    BigDecimal result = SplitPower.findPower(base, exponent);
+    return result == null ? expandPower(base, exponent) : result;
+  }
+
+  /** Computes the power with as many digits as it needs. */
+  static BigDecimal expandPower(BigDecimal base, BigDecimal exponent) {
     if (base.signum() == 0) {
       return BigDecimal.valueOf(exponent.signum() == 0 ? 1 : 0).setScale(MIN_SIGNIFICANT_DIGITS);
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SplitLogarithm {
   /** Bounds the absolute error, most of which comes from the cubic term of the series. */
-  private static final double MAX_ERROR = 2e-24;
+  static final double MAX_ERROR = 2e-24;
 
   private static final int STEP_COUNT = 256;
 
@@ -91,7 +91,7 @@ public final class SplitLogarithm {
     SplitDecimals result = new SplitDecimals();
     result.reserveRows(1);
     return unscaled.isFinite()
-            && roundRow(computeScaled(unscaled, value.scale()), resultScale, result, 0)
+            && roundRow(computeScaled(unscaled, value.scale()), MAX_ERROR, resultScale, result, 0)
         ? result.boxRow(0)
         : null;
   }
@@ -112,27 +112,31 @@ public final class SplitLogarithm {
     return Math.abs(logarithm.hi()) > 0.11
         && Math.abs(logarithm.hi()) < 9.9
         && roundRow(
-            logarithm, Math.max(NumericMath.MIN_SIGNIFICANT_DIGITS, inputScale), results, row);
+            logarithm,
+            MAX_ERROR,
+            Math.max(NumericMath.MIN_SIGNIFICANT_DIGITS, inputScale),
+            results,
+            row);
   }
 
-  /** Returns false if the error of {@code logarithm} leaves its rounding undecided. */
-  private static boolean roundRow(DD logarithm, int scale, SplitDecimals results, int row) {
+  /** Returns false if an error of {@code maxError} leaves the rounding undecided. */
+  static boolean roundRow(DD value, double maxError, int scale, SplitDecimals results, int row) {
     if (scale < LIMB_DIGITS || scale > 2 * LIMB_DIGITS) {
       return false;
     }
     double base = (double) SplitDecimals.BASE;
     double factor = (double) POWERS_OF_TEN[scale - LIMB_DIGITS];
-    double high = Math.rint(logarithm.hi() * base);
-    // This is below 1, and has an error of 1e-16, which is 1e-28 of the logarithm.
-    double rest = (Math.fma(logarithm.hi(), base, -high) + logarithm.lo() * base) * factor;
+    double high = Math.rint(value.hi() * base);
+    // This is below 1, and has an error of 1e-16, which is 1e-28 of the value.
+    double rest = (Math.fma(value.hi(), base, -high) + value.lo() * base) * factor;
     double low = Math.rint(rest);
-    return Math.abs(rest - low) < 0.5 - MAX_ERROR * base * factor
+    return Math.abs(rest - low) < 0.5 - maxError * base * factor
         && results.setRow(
             row, 0, (long) high, ((long) low) * POWERS_OF_TEN[2 * LIMB_DIGITS - scale], scale);
   }
 
   /** Divides {@code unscaled} by a power of two and the nearest step, which leaves about 1. */
-  private static DD computeScaled(DD unscaled, int scale) {
+  static DD computeScaled(DD unscaled, int scale) {
     int exponent = Math.getExponent(unscaled.hi());
     double power = Double.longBitsToDouble((long) (Double.MAX_EXPONENT - exponent) << 52);
     double mantissa = unscaled.hi() * power;
@@ -160,7 +164,7 @@ public final class SplitLogarithm {
   }
 
   /** Returns {@code ln((1 + ratio) / (1 - ratio))} for a {@code ratio} of at most a third. */
-  private static DD sumSeries(DD ratio) {
+  static DD sumSeries(DD ratio) {
     DD sum = DD.ZERO;
     for (int power = 71; power > 0; power -= 2) {
       sum = sum.multiply(ratio.square()).add(DD.fromQuotient(2, power));

@@ -117,6 +117,36 @@ class SplitDecimalNodeTest {
   }
 
   @Test
+  void powersMatchBoxedArithmetic() {
+    int unboxedCount = 0;
+    for (int seed = 0; seed < SEED_COUNT / 30; seed++) {
+      Random random = new Random(seed);
+      List<Variable> layout = List.of(createVariable(0, random), createVariable(1, random));
+      Batch batch = createRows(layout, random, /* isPositive= */ true);
+      Expression share =
+          createArithmetic(
+              DIVIDE,
+              layout.getFirst(),
+              createArithmetic(ADD, layout.getFirst(), layout.getLast()));
+      Literal exponent =
+          new Literal(DataType.NUMERIC, BigDecimal.valueOf(random.nextInt(-9, 20), 1));
+      List<Expression> expressions =
+          List.of(
+              createCall(DataType.NUMERIC, ScalarFunction.POWER, share, exponent),
+              createCall(DataType.NUMERIC, ScalarFunction.POWER, layout.getLast(), share),
+              createCall(DataType.NUMERIC, ScalarFunction.EXP, share));
+      Projection projection = ExpressionCompiler.compileProjection(expressions, layout);
+      projection.bindRows(batch.columns()::get, ROW_COUNT);
+      for (int index = 0; index < expressions.size(); index++) {
+        Vector column = projection.evaluateColumn(index);
+        checkColumn(expressions.get(index), column, batch);
+        unboxedCount += SplitDecimals.findDecimals(column) == null ? 0 : 1;
+      }
+    }
+    assertThat(unboxedCount).isGreaterThan(SEED_COUNT / 60);
+  }
+
+  @Test
   void sumsMillionsOfLargeProducts() {
     int chunkCount = 2000;
     long[] dividends = new long[4096];

@@ -15,6 +15,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.decimal.SplitDecimals;
 import dev.cohash.engine.decimal.SplitDivision;
 import dev.cohash.engine.decimal.SplitLogarithm;
+import dev.cohash.engine.decimal.SplitPower;
 import dev.cohash.engine.decimal.SplitProducts;
 import dev.cohash.engine.expression.graph.Buffers;
 import dev.cohash.engine.expression.graph.CallNode;
@@ -28,12 +29,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A call that gives or takes numerics whose scale varies by row. Division and ln give them as
- * {@link SplitDecimals}, and the other functions have a kernel for batches in that form.
+ * A call that gives or takes numerics whose scale varies by row. Division, ln, exp and power give
+ * them as {@link SplitDecimals}, and the other functions have a kernel for batches in that form.
  */
 public final class SplitDecimalNode extends CallNode {
   private final SplitDecimals results = new SplitDecimals();
   private final SplitDecimals converted = new SplitDecimals();
+  private final SplitDecimals convertedExponents = new SplitDecimals();
   private final Supplier<SplitDivision> division =
       Suppliers.memoize(() -> new SplitDivision(getType(0).scale(), getType(1).scale()));
   private final Buffers nullBuffers = new Buffers();
@@ -47,7 +49,7 @@ public final class SplitDecimalNode extends CallNode {
     List<DataType> types = call.arguments().stream().map(Expression::type).toList();
     boolean readsVariableScale = types.contains(DataType.NUMERIC);
     return switch (call.function()) {
-      case LN -> call.type().equals(DataType.NUMERIC);
+      case LN, EXP, POWER -> call.type().equals(DataType.NUMERIC);
       case DIVIDE -> call.type().equals(DataType.NUMERIC) && !readsVariableScale;
       case ADD, SUBTRACT, MULTIPLY -> readsVariableScale && call.type().equals(DataType.NUMERIC);
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> readsVariableScale;
@@ -82,6 +84,7 @@ public final class SplitDecimalNode extends CallNode {
               : null;
       case ROUND, CAST, SATURATED_DOUBLE, FLOOR, CEIL, ABS, NEGATE ->
           convertValues(first, rowCount);
+      case EXP, POWER -> raiseValues(first, rowCount);
       case DIVIDE -> divideValues(first, evaluateArgument(1), rowCount);
       default -> combineValues(first, evaluateArgument(1), rowCount);
     };
@@ -103,6 +106,21 @@ public final class SplitDecimalNode extends CallNode {
     }
     return new ObjectVector(
         results, nullBuffers.mergeNulls(first.nulls(), second.nulls(), rowCount));
+  }
+
+  private @Nullable Vector raiseValues(Vector first, int rowCount) {
+    SplitDecimals operand = converted.convertVector(first, getType(0), rowCount);
+    boolean hasBase = call.function() == ScalarFunction.POWER;
+    Vector last = hasBase ? evaluateArgument(1) : first;
+    SplitDecimals exponents =
+        hasBase ? convertedExponents.convertVector(last, getType(1), rowCount) : operand;
+    boolean[] nulls = nullBuffers.mergeNulls(first.nulls(), last.nulls(), rowCount);
+    return operand != null
+            && exponents != null
+            && SplitPower.computeRows(
+                hasBase ? operand : null, exponents, nulls, results, this::computeRow)
+        ? new ObjectVector(results, nulls)
+        : null;
   }
 
   private @Nullable Vector convertValues(Vector input, int rowCount) {
