@@ -3,7 +3,9 @@ package dev.cohash.engine.aggregate;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.decimal.NumericMath;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,14 @@ final class ExactFloatSums {
 
   /** The rounding error of a smaller product may underflow. */
   private static final double MIN_PRODUCT = 0x1p-960;
+
+  /** Exact sums have one of few scales, so that most of them add without being rescaled. */
+  private static final int SCALE_STEP = 32;
+
+  private static final BigInteger[] POWERS_OF_FIVE =
+      IntStream.rangeClosed(0, Math.ceilDiv(Double.PRECISION - Double.MIN_EXPONENT, SCALE_STEP))
+          .mapToObj(step -> BigInteger.valueOf(5).pow(step * SCALE_STEP))
+          .toArray(BigInteger[]::new);
 
   private final ExecutionLimits limits;
   private final BoxedGroups remainders;
@@ -40,7 +50,8 @@ final class ExactFloatSums {
 
   void addValue(int group, double value) {
     if (Math.abs(value) <= MAX_MAGNITUDE) {
-      addToTerms(group, 0, value);
+      int start = group * TERM_COUNT;
+      addToTerms(group, 2, addToTerm(start + 1, addToTerm(start, value)));
     } else {
       remainders.addValue(group, Double.isFinite(value) ? new BigDecimal(value) : (Object) value);
     }
@@ -49,9 +60,15 @@ final class ExactFloatSums {
   /** Adds the exact product, in which a factor that is not finite counts as 0. */
   void addProduct(int group, double left, double right) {
     double product = left * right;
-    if (Math.abs(product) >= MIN_PRODUCT && Math.abs(product) <= MAX_MAGNITUDE) {
-      addToTerms(group, 0, product);
-      addToTerms(group, 1, Math.fma(left, right, -product));
+    double magnitude = Math.abs(product);
+    // A factor of 0, such as the logarithm of 1, takes no branch of its own.
+    double lowerBound = Math.min(MIN_PRODUCT, Math.min(Math.abs(left), Math.abs(right)));
+    if (magnitude >= Math.ceil(lowerBound) * MIN_PRODUCT && magnitude <= MAX_MAGNITUDE) {
+      int start = group * TERM_COUNT;
+      double carry = addToTerm(start + 1, addToTerm(start, product));
+      double errorCarry = addToTerm(start + 1, Math.fma(left, right, -product));
+      addToTerms(group, 3, addToTerm(start + 2, carry));
+      addToTerms(group, 3, addToTerm(start + 2, errorCarry));
     } else if (left != 0 && right != 0) {
       remainders.addValue(
           group, NumericMath.convertExactly(left).multiply(NumericMath.convertExactly(right)));
@@ -73,29 +90,48 @@ final class ExactFloatSums {
 
   /** Returns the sum of a group whose values are finite. */
   BigDecimal getExactSum(int group) {
-    BigDecimal sum =
-        remainders.getState(group) instanceof BigDecimal remainder ? remainder : BigDecimal.ZERO;
-    for (int index = group * TERM_COUNT; index < (group + 1) * TERM_COUNT; index++) {
-      sum = terms[index] == 0 ? sum : sum.add(new BigDecimal(terms[index]));
+    int start = group * TERM_COUNT;
+    int scale = 0;
+    for (int index = start; index < start + TERM_COUNT; index++) {
+      scale = terms[index] == 0 ? scale : Math.max(scale, -getLowestExponent(terms[index]));
     }
-    return sum;
+    scale = Math.ceilDiv(scale, SCALE_STEP) * SCALE_STEP;
+    BigInteger units = BigInteger.ZERO;
+    for (int index = start; index < start + TERM_COUNT; index++) {
+      if (terms[index] != 0) {
+        int exponent = getLowestExponent(terms[index]);
+        long mantissa = (long) Math.scalb(terms[index], -exponent);
+        units = units.add(BigInteger.valueOf(mantissa).shiftLeft(exponent + scale));
+      }
+    }
+    BigDecimal sum = new BigDecimal(units.multiply(POWERS_OF_FIVE[scale / SCALE_STEP]), scale);
+    return remainders.getState(group) instanceof BigDecimal remainder ? sum.add(remainder) : sum;
   }
 
+  /** Returns the exponent of the lowest bit of {@code value} that is set. */
+  private static int getLowestExponent(double value) {
+    int exponent = Math.max(Math.getExponent(value), Double.MIN_EXPONENT) - (Double.PRECISION - 1);
+    return exponent + Long.numberOfTrailingZeros((long) Math.scalb(value, -exponent));
+  }
+
+  /** Adds to the terms from {@code firstIndex} on, while there is a rounding error. */
   private void addToTerms(int group, int firstIndex, double value) {
-    double[] sums = terms;
     double carry = value;
-    int end = (group + 1) * TERM_COUNT;
-    for (int index = group * TERM_COUNT + firstIndex; carry != 0 && index < end; index++) {
-      // Knuth's TwoSum: the new carry is exactly the rounding error of the sum.
-      double previous = sums[index];
-      double sum = previous + carry;
-      double addedPart = sum - previous;
-      sums[index] = sum;
-      carry = (previous - (sum - addedPart)) + (carry - addedPart);
+    for (int index = firstIndex; carry != 0 && index < TERM_COUNT; index++) {
+      carry = addToTerm(group * TERM_COUNT + index, carry);
     }
     if (carry != 0) {
       remainders.addValue(group, new BigDecimal(carry));
     }
+  }
+
+  /** Knuth's TwoSum: returns exactly the rounding error of the addition. */
+  private double addToTerm(int index, double value) {
+    double previous = terms[index];
+    double sum = previous + value;
+    double addedPart = sum - previous;
+    terms[index] = sum;
+    return (previous - (sum - addedPart)) + (value - addedPart);
   }
 
   /** A non-finite operand, which is a {@code Double}, absorbs a finite one. */
