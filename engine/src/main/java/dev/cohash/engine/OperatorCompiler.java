@@ -218,7 +218,7 @@ final class OperatorCompiler {
     Operator operator =
         profileOperator(
             Pipelines.listNodes(pipeline).getLast(),
-            () -> createFilter(scan, filter.scan().outputs(), filter.residuals()));
+            () -> createFilter(scan, filter.scan().outputs(), filter.listUnappliedResiduals()));
     for (PlanNode node : Pipelines.listNodes(pipeline).reversed()) {
       if (Pipelines.isStreaming(node)) {
         Operator input = operator;

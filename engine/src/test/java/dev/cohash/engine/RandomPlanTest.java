@@ -146,6 +146,11 @@ class RandomPlanTest {
   }
 
   @Test
+  void matchesReferenceOnListsOfNullableColumns() {
+    checkPlans(PLAN_COUNT, List.of(3, 1), RandomPlans::createListFilter);
+  }
+
+  @Test
   void matchesReferenceOnLargePartition() {
     checkPlans(PLAN_COUNT / 15, List.of(LARGE_PARTITION, 1), RandomPlanTest::createParentJoins);
   }

@@ -82,6 +82,13 @@ final class RandomPlans {
         table.id(), IntStream.range(0, outputs.size()).boxed().toList(), outputs);
   }
 
+  /** Tests a nullable integer, which is narrow in orders and wide in lines. */
+  PlanNode createListFilter() {
+    boolean readsOrders = random.nextInt(4) > 0;
+    PlanNode scan = createScan(readsOrders ? TestDatabase.ORDERS : TestDatabase.LINES);
+    return new PlanNode.Filter(scan, createListTest(scan.getOutputs().get(readsOrders ? 3 : 4)));
+  }
+
   PlanNode createJoin(PlanNode left, PlanNode right) {
     List<JoinKey> candidates = new ArrayList<>();
     for (Variable leftKey : left.getOutputs()) {
@@ -343,6 +350,9 @@ final class RandomPlans {
     }
     Variable variable = chooseElement(layout);
     DataType type = variable.type();
+    if (type.kind().isInteger() && random.nextInt(4) == 0) {
+      return createListTest(variable);
+    }
     Literal literal =
         switch (type.kind()) {
           case INTEGER, BIGINT -> new Literal(type, (long) random.nextInt(1 << random.nextInt(24)));
@@ -361,6 +371,26 @@ final class RandomPlans {
     return random.nextBoolean()
         ? createComparison(variable, literal)
         : createComparison(literal, variable);
+  }
+
+  /** Returns a filter such as those of split keys. */
+  private Expression createListTest(Variable variable) {
+    List<Expression> operands = new ArrayList<>(List.of(variable));
+    random
+        .longs(1 + random.nextInt(9), 0, 1 << random.nextInt(1, 7))
+        .forEach(value -> operands.add(new Literal(variable.type(), value)));
+    Expression test =
+        random.nextInt(5) == 0
+            ? Expressions.createIsNull(variable)
+            : new Call(DataType.BOOLEAN, ScalarFunction.IN, operands);
+    for (int count = random.nextInt(4); count > 0; count--) {
+      test =
+          random.nextInt(3) > 0
+              ? createCall(DataType.BOOLEAN, ScalarFunction.NOT, test)
+              : createCall(
+                  DataType.BOOLEAN, ScalarFunction.OR, test, Expressions.createIsNull(variable));
+    }
+    return test;
   }
 
   private Expression createComparison(Expression left, Expression right) {

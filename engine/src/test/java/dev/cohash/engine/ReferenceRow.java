@@ -76,6 +76,7 @@ record ReferenceRow(Map<Integer, @Nullable Object> values) {
     return switch (call.function()) {
       case IS_NULL -> hasNull;
       case AND -> arguments.contains(false) ? Boolean.FALSE : hasNull ? null : Boolean.TRUE;
+      case OR -> arguments.contains(true) ? Boolean.TRUE : hasNull ? null : Boolean.FALSE;
       case NOT -> hasNull ? null : Boolean.FALSE.equals(left);
       case IN -> left == null ? null : arguments.lastIndexOf(left) > 0;
       case CASE -> Boolean.TRUE.equals(left) ? arguments.get(1) : right;

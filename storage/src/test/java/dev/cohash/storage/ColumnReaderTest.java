@@ -181,11 +181,15 @@ class ColumnReaderTest {
       if (bounds == null) {
         continue;
       }
-      long[] values = ((LongVector) reader.readRange(table, start, count)).values();
-      long low = values[random.nextInt(count)];
-      long high = Math.max(low, values[random.nextInt(count)]);
+      LongVector column = (LongVector) reader.readRange(table, start, count);
+      long[] values = column.values();
+      boolean[] nulls = new boolean[count];
+      offsetReader.readNulls(nulls);
+      assertThat(IntStream.range(0, count)).allMatch(row -> nulls[row] == column.isNull(row));
+      long low = Math.clamp(values[random.nextInt(count)], bounds.min(), bounds.max());
+      long high = Math.clamp(values[random.nextInt(count)], low, bounds.max());
       boolean[] flags = new boolean[count];
-      IntStream.range(0, count).forEach(row -> flags[row] = random.nextInt(4) > 0);
+      IntStream.range(0, count).forEach(row -> flags[row] = random.nextInt(4) > 0 && !nulls[row]);
       int[] expected =
           IntStream.range(0, count)
               .filter(row -> flags[row] && values[row] >= low && values[row] <= high)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
@@ -13,6 +14,7 @@ import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.column.StoredRows;
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.storage.kernel.BitUnpacker;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.StoredColumn;
@@ -46,10 +48,13 @@ final class ScanChunk {
 
   private final Column[] columns;
   private final List<ColumnRange> ranges;
+  private final List<ColumnList> lists;
+  private final List<Variable> outputs;
   private final RowSelection rows = new RowSelection();
   private final int[] retainedOrdinals = new int[CHUNK_SIZE];
 
   private final RowSelection acceptedRows = new RowSelection();
+  private int[] differences = {};
   private TableSnapshot table;
   private int @Nullable [] ordinals;
   private int start;
@@ -60,6 +65,8 @@ final class ScanChunk {
     this.table = table;
     PlanNode.Scan scan = filter.scan();
     ranges = filter.ranges();
+    lists = filter.listColumnLists();
+    outputs = scan.outputs();
     columns = new Column[scan.outputs().size()];
     Arrays.setAll(
         columns,
@@ -180,6 +187,7 @@ final class ScanChunk {
     for (Column column : columns) {
       column.wholeValues = null;
       column.wholeOffsets = null;
+      column.hasNullFlags = false;
     }
   }
 
@@ -207,6 +215,10 @@ final class ScanChunk {
       LongVector values = (LongVector) column.getValues();
       acceptedRows.selectRange(values, range.min(), range.max(), rows.getRowCount());
       retainRows(acceptedRows);
+    }
+    for (int index = 0; index < lists.size() && rows.getRowCount() > 0; index++) {
+      ColumnList list = lists.get(index);
+      columns[outputs.indexOf(list.column())].selectList(list);
     }
     return rows.getRowCount();
   }
@@ -236,6 +248,11 @@ final class ScanChunk {
     private @Nullable Vector wholeValues;
     private @Nullable Vector retainedValues;
     private @Nullable Offsets retainedOffsets;
+
+    /** Flags at least the retained rows that are NULL, and no row that is not NULL. */
+    private boolean[] nulls = {};
+
+    private boolean hasNullFlags;
 
     Column(int columnIndex, DataType type) {
       reader = ScanColumn.createColumn(columnIndex, type);
@@ -268,8 +285,11 @@ final class ScanChunk {
       if (offsetReader == null || !OffsetReader.hasFastSelections()) {
         return false;
       }
-      ValueBounds bounds = openRange(offsetReader);
+      ValueBounds bounds = openNullableRange(offsetReader);
       if (bounds != null) {
+        if (bounds.mayHaveNulls()) {
+          clearFlags(getNulls(offsetReader), rows.getWholeRowCount(), rows.getFlags());
+        }
         rows.setFlags(
             rows.getWholeRowCount(),
             offsetReader.selectRange(
@@ -281,7 +301,77 @@ final class ScanChunk {
       return bounds != null;
     }
 
+    void selectList(ColumnList list) {
+      differences = differences.length == 0 ? new int[CHUNK_SIZE] : differences;
+      ValueBounds bounds = offsetReader == null ? null : openNullableRange(offsetReader);
+      if (offsetReader != null && bounds != null) {
+        selectListByOffsets(list, offsetReader, bounds);
+        return;
+      }
+      LongVector values = (LongVector) getValues();
+      int count = rows.getRowCount();
+      list.compareLongs(values.values(), count, differences);
+      acceptedRows.selectEqual(
+          differences, list.resolveNulls(values.nulls(), count, differences), count);
+      retainRows(acceptedRows);
+    }
+
+    private void selectListByOffsets(ColumnList list, OffsetReader reader, ValueBounds bounds) {
+      int count = rows.getWholeRowCount();
+      wholeOffsetBuffer = reserveOffsets(wholeOffsetBuffer);
+      if (!list.values().isEmpty()) {
+        reader.readOffsets(null, wholeOffsetBuffer);
+      }
+      list.compareOffsets(
+          new Offsets(wholeOffsetBuffer, bounds.min(), bounds.max()), count, differences);
+      int accepted =
+          list.resolveNulls(bounds.mayHaveNulls() ? getNulls(reader) : null, count, differences);
+      Kernels kernels = Kernels.getCurrent();
+      if (!rows.isWhole()) {
+        boolean[] discarded = acceptedRows.getFlagBuffer();
+        Arrays.fill(discarded, 0, count, true);
+        clearFlags(rows.getFlags(), count, discarded);
+        kernels.replaceFlagged(differences, discarded, -1, count, differences);
+      }
+      rows.setFlags(
+          count, kernels.flagInts(differences, accepted, accepted, count, rows.getFlagBuffer()));
+      invalidateRetainedRows();
+    }
+
+    /** Returns null unless the retained rows can be read as offsets, and none of them is NULL. */
     private @Nullable ValueBounds openRange(OffsetReader reader) {
+      ValueBounds bounds = openNullableRange(reader);
+      return bounds != null && bounds.mayHaveNulls() && (rows.isWhole() || retainsNull(reader))
+          ? null
+          : bounds;
+    }
+
+    private boolean retainsNull(OffsetReader reader) {
+      boolean[] flags = getNulls(reader);
+      boolean[] retained = rows.getFlags();
+      int count = rows.getWholeRowCount();
+      for (int row = 0; row < count; row++) {
+        flags[row] &= retained[row];
+      }
+      return flags[0] || !Arrays.equals(flags, 0, count - 1, flags, 1, count);
+    }
+
+    private boolean[] getNulls(OffsetReader reader) {
+      if (!hasNullFlags) {
+        nulls = nulls.length == 0 ? new boolean[CHUNK_SIZE] : nulls;
+        reader.readNulls(nulls);
+        hasNullFlags = true;
+      }
+      return nulls;
+    }
+
+    private static void clearFlags(boolean[] mask, int count, boolean[] flags) {
+      for (int row = 0; row < count; row++) {
+        flags[row] &= mask[row] ^ true;
+      }
+    }
+
+    private @Nullable ValueBounds openNullableRange(OffsetReader reader) {
       return ordinals == null && rows.hasShare(OFFSET_DECODING_ADVANTAGE)
           ? reader.openRange(table, start, rows.getWholeRowCount())
           : null;

@@ -38,6 +38,16 @@ public record ScanFilter(PlanNode.Scan scan, List<ColumnRange> ranges, List<Expr
     };
   }
 
+  /** Returns the residuals that a scan applies itself. */
+  List<ColumnList> listColumnLists() {
+    return residuals.stream().flatMap(item -> ColumnList.matchPredicate(item).stream()).toList();
+  }
+
+  /** Returns the residuals that are left to an operator above the scan. */
+  public List<Expression> listUnappliedResiduals() {
+    return residuals.stream().filter(item -> ColumnList.matchPredicate(item).isEmpty()).toList();
+  }
+
   private ScanFilter addPredicate(Expression predicate) {
     Map<Integer, ColumnRange> rangesByOutput = new LinkedHashMap<>();
     ranges.forEach(range -> rangesByOutput.put(range.outputIndex(), range));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.cohash.storage.kernel.PackedValues;
 import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.TableLayout;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,8 @@ public final class OffsetReader {
 
   /**
    * Moves to rows {@code [start, start + count)} and returns their bounds, or null if they cannot
-   * be read as offsets: for NULLs, a wide span, or a key that only the parent stores.
+   * be read as offsets: for a wide span, a segment without the column, or a key that only the
+   * parent stores. A NULL row has any offset; see {@link #readNulls}.
    */
   public @Nullable ValueBounds openRange(TableSnapshot table, int start, int count) {
     ValueBounds bounds = boundsReader.readBounds(table, start, count);
@@ -45,11 +47,24 @@ public final class OffsetReader {
     this.start = start;
     this.count = count;
     min = bounds.min();
-    return !bounds.mayHaveNulls()
+    return min <= bounds.max()
             && (bounds.max() - min) >>> PackedValues.MAX_WIDTH == 0
             && table.findOmittedKeySource(columnIndex) == TableLayout.NONE
+            && (!bounds.mayHaveNulls() || isStoredInAllSegments())
         ? bounds
         : null;
+  }
+
+  /** Writes whether each row of the range is NULL. */
+  public void readNulls(boolean[] nulls) {
+    Arrays.fill(nulls, 0, count, false);
+    int segmentIndex = table.findSegment(start);
+    for (int row = 0; row < count; segmentIndex++) {
+      int firstIndex = start - table.getSegmentStart(segmentIndex);
+      int endRow = Math.min(count, table.getSegmentStart(segmentIndex + 1) - start);
+      getValues(segmentIndex).markNulls(firstIndex + row, endRow - row, nulls, row);
+      row = endRow;
+    }
   }
 
   /**
@@ -73,14 +88,28 @@ public final class OffsetReader {
                 selectedCount + values.unpackSelected(flags, row, output, selectedCount));
   }
 
+  private boolean isStoredInAllSegments() {
+    for (int index = table.findSegment(start);
+        index < table.getSegmentCount() && table.getSegmentStart(index) < start + count;
+        index++) {
+      if (table.getSegment(index).findColumn(columnIndex) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private PackedLongs getValues(int segmentIndex) {
+    return requireNonNull(table.getSegment(segmentIndex).findColumn(columnIndex)).values();
+  }
+
   private int visitBlocks(BlockVisitor visitor) {
     int selectedCount = 0;
     int segmentIndex = table.findSegment(start);
     for (int row = 0; row < count; segmentIndex++) {
       int firstIndex = start - table.getSegmentStart(segmentIndex);
       int endRow = Math.min(count, table.getSegmentStart(segmentIndex + 1) - start);
-      PackedLongs packed =
-          requireNonNull(table.getSegment(segmentIndex).findColumn(columnIndex)).values();
+      PackedLongs packed = getValues(segmentIndex);
       packed.loadRange(firstIndex + row, endRow - row);
       while (row < endRow) {
         PackedValues values = packed.getBlockValues(firstIndex + row, firstIndex + endRow, min);
