@@ -8,8 +8,10 @@ import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.column.StoredRows;
 import dev.cohash.engine.kernel.Kernels;
+import dev.cohash.storage.segment.StoredColumn;
 import dev.cohash.storage.table.TableSnapshot;
 import java.lang.ref.WeakReference;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,8 @@ public final class JoinIndex {
   private final TableSnapshot table;
   private final CacheKey cacheKey;
   private final KeyIndex.Buffers buffers = new KeyIndex.Buffers();
+  private final IdentityHashMap<StoredColumn, MemoryCache.Entry<StreamOrdinals>> entries =
+      new IdentityHashMap<>();
 
   public JoinIndex(
       MemoryCache cache, int tableId, TableSnapshot table, List<TableColumn> keyColumns) {
@@ -87,11 +91,15 @@ public final class JoinIndex {
 
   private int @Nullable [] findElements(StoredRows stored) {
     MemoryCache.Entry<StreamOrdinals> entry =
-        cache.getEntry(
-            stored.stream(), cacheKey, MemoryCache.Priority.LOW, _ -> new StreamOrdinals(table));
+        entries.computeIfAbsent(
+            stored.stream(),
+            stream ->
+                cache.getEntry(
+                    stream, cacheKey, MemoryCache.Priority.LOW, _ -> new StreamOrdinals(table)));
     StreamOrdinals ordinals = entry.findValue();
     if (ordinals == null || !ordinals.table.refersTo(table)) {
       entry.evictValue();
+      entries.remove(stored.stream());
       return null;
     }
     if (ordinals.elements == null) {
