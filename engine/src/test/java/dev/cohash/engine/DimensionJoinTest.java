@@ -122,6 +122,32 @@ class DimensionJoinTest {
   }
 
   @Test
+  void keepsIndexWhenAttributeIsPatched() {
+    createTables(SPARSE_KEYS, SMALL_ROW_COUNT, SALE_COUNT);
+    RandomPlans plans = new RandomPlans(0);
+    PlanNode join =
+        joinByColumn(plans.createPlainScan(sales), plans.createPlainScan(products), "key");
+    PlanNode plan =
+        Plans.selectOutputs(
+            join,
+            join.getOutputs().stream().filter(output -> output.name().equals("narrow")).toList());
+    assertThat(executePlan(plan, () -> false)).isEqualTo(executePlan(plan, () -> false));
+    long cachedBytes = pool.getCache().getCachedBytes();
+
+    productsById.values().forEach(row -> row.set(4, createNumber(9)));
+    Map<Integer, Batch> rows =
+        Map.of(
+            products.id(),
+            Batch.fromRows(products.getColumnTypes(), List.copyOf(productsById.values())));
+    store.applyDelta(
+        REPLICATED_PARTITION_INDEX, createEncoder().encodeDelta(rows, rows.keySet(), Map.of()));
+
+    assertThat(executePlan(plan, () -> false))
+        .isEqualTo(executePlan(replaceProducts(plan), () -> false));
+    assertThat(pool.getCache().getCachedBytes()).isEqualTo(cachedBytes + SMALL_ROW_COUNT + 1);
+  }
+
+  @Test
   void continuesBuildOfCanceledQuery() {
     createTables(TEXT_KEYS, SMALL_ROW_COUNT, 10);
     RandomPlans plans = new RandomPlans(0);

@@ -67,14 +67,10 @@ public final class MemoryCache {
   public <T> Entry<T> getEntry(
       Object owner, Object key, Priority priority, Function<Entry<T>, T> factory) {
     entriesByOwner.cleanUp();
-    return (Entry<T>)
-        entriesByOwner
-            .asMap()
-            .computeIfAbsent(owner, _ -> new ConcurrentHashMap<>())
-            .compute(
-                key,
-                (_, entry) ->
-                    entry == null || entry.value == null ? new Entry<>(priority, factory) : entry);
+    Map<Object, Entry<?>> entries =
+        entriesByOwner.asMap().computeIfAbsent(owner, _ -> new ConcurrentHashMap<>());
+    entries.values().removeIf(entry -> entry.value == null);
+    return (Entry<T>) entries.computeIfAbsent(key, _ -> new Entry<>(priority, factory));
   }
 
   /** Evicts entries until the rest fits. Requires the pool's lock. */

@@ -4,6 +4,7 @@ import dev.cohash.common.memory.MemoryCache;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.NarrowColumn;
 import dev.cohash.storage.table.TableSnapshot;
+import java.util.List;
 
 /** A decoded column of a table, by ordinal. One with boxed values has none. */
 public sealed interface CachedColumn {
@@ -17,7 +18,7 @@ public sealed interface CachedColumn {
     return new CachedStructure<>(
         cache,
         table,
-        column,
+        SourceKey.createKey(table, List.of(column), false),
         allocator ->
             column.type().kind().isText()
                 ? new TextColumnBuilder(column, allocator)

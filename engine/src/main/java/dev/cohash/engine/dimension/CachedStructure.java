@@ -12,10 +12,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One query's handle of a structure that all queries derive from one version of a table. The
- * version is the identity of its snapshot, so no other transaction can reach what was derived from
- * uncommitted rows. Any query runs the next step of the build: a canceled one loses no work, and
- * one that waits for a core holds no lock. Thread-safe.
+ * One query's handle of a structure that all queries with one {@link SourceKey} share. Any query
+ * runs the next step of the build: a canceled one loses no work, and one that waits for a core
+ * holds no lock. Thread-safe.
  */
 public final class CachedStructure<T> {
   private static final class Build<T> {
@@ -41,20 +40,26 @@ public final class CachedStructure<T> {
   }
 
   private final TableSnapshot table;
+  private final SourceKey key;
   private final MemoryCache.Entry<Build<T>> entry;
 
   CachedStructure(
       MemoryCache cache,
       TableSnapshot table,
-      Record key,
+      SourceKey key,
       Function<ArrayAllocator, StepwiseBuilder<T>> builderFactory) {
     this.table = table;
+    this.key = key;
     entry =
         cache.getEntry(
-            table,
+            key.findOwner(table),
             key,
             MemoryCache.Priority.HIGH,
             newEntry -> new Build<>(builderFactory.apply(createAllocator(newEntry))));
+  }
+
+  SourceKey getKey() {
+    return key;
   }
 
   /** Returns the structure if it is complete and not evicted. Keep it for one chunk at most. */

@@ -9,8 +9,6 @@ import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.column.StoredRows;
 import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.storage.segment.StoredColumn;
-import dev.cohash.storage.table.TableSnapshot;
-import java.lang.ref.WeakReference;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,32 +28,31 @@ public final class JoinIndex {
   /** An element is the ordinal minus this, so that 0 means that the row was not yet probed. */
   private static final int UNKNOWN_ROW = NO_ROW - 1;
 
-  /** The ordinals of an earlier version of the table are replaced. */
+  /** The ordinals from an earlier index of the columns are replaced. */
   private record CacheKey(int tableId, List<TableColumn> keyColumns) {}
 
   /** Threads that race to store an element store the same value. */
   private static final class StreamOrdinals {
-    final WeakReference<TableSnapshot> table;
+    final SourceKey indexKey;
     long probeCount;
     volatile int @Nullable [] elements;
 
-    StreamOrdinals(TableSnapshot table) {
-      this.table = new WeakReference<>(table);
+    StreamOrdinals(SourceKey indexKey) {
+      this.indexKey = indexKey;
     }
   }
 
   private final MemoryCache cache;
-  private final TableSnapshot table;
+  private final SourceKey indexKey;
   private final CacheKey cacheKey;
   private final KeyIndex.Buffers buffers = new KeyIndex.Buffers();
   private final IdentityHashMap<StoredColumn, MemoryCache.Entry<StreamOrdinals>> entries =
       new IdentityHashMap<>();
 
-  public JoinIndex(
-      MemoryCache cache, int tableId, TableSnapshot table, List<TableColumn> keyColumns) {
+  public JoinIndex(MemoryCache cache, int tableId, CachedStructure<KeyIndex> index) {
     this.cache = cache;
-    this.table = table;
-    cacheKey = new CacheKey(tableId, keyColumns);
+    indexKey = index.getKey();
+    cacheKey = new CacheKey(tableId, indexKey.columns());
   }
 
   /** Like {@link KeyIndex#findOrdinals}. {@code ordinals} has room for a whole chunk. */
@@ -95,9 +92,9 @@ public final class JoinIndex {
             stored.stream(),
             stream ->
                 cache.getEntry(
-                    stream, cacheKey, MemoryCache.Priority.LOW, _ -> new StreamOrdinals(table)));
+                    stream, cacheKey, MemoryCache.Priority.LOW, _ -> new StreamOrdinals(indexKey)));
     StreamOrdinals ordinals = entry.findValue();
-    if (ordinals == null || !ordinals.table.refersTo(table)) {
+    if (ordinals == null || !ordinals.indexKey.equals(indexKey)) {
       entry.evictValue();
       entries.remove(stored.stream());
       return null;

@@ -30,11 +30,11 @@ public sealed interface KeyIndex permits DirectKeyIndex, PerfectHashIndex {
    */
   static CachedStructure<KeyIndex> openIndex(
       MemoryCache cache, TableSnapshot table, List<TableColumn> columns) {
-    record IndexKey(List<TableColumn> columns) {}
+
     return new CachedStructure<>(
         cache,
         table,
-        new IndexKey(columns),
+        SourceKey.createKey(table, columns, true),
         allocator ->
             DirectKeyIndex.findBuilder(table, columns, allocator)
                 .orElseGet(

@@ -158,8 +158,9 @@ public final class DimensionJoin {
         : null;
   }
 
+  /** Requires that {@link #findIndex} has had a result. */
   JoinIndex createJoinIndex() {
-    return new JoinIndex(cache, source.scan().tableId(), table, keyColumns);
+    return new JoinIndex(cache, source.scan().tableId(), index.get().orElseThrow());
   }
 
   /** Adds to the probes of all threads, and returns their total. */

@@ -46,7 +46,7 @@ public final class DimensionLookup implements RowLookup, GatherSource {
   private final List<DataType> keyTypes;
   private final int[] keyColumnIndexes;
   private final int rowsPerSearch;
-  private final JoinIndex joinIndex;
+  private final Supplier<JoinIndex> joinIndex;
   private final DimensionColumns columns;
   private final Supplier<IndexLookup> pipelineLookup;
 
@@ -64,7 +64,7 @@ public final class DimensionLookup implements RowLookup, GatherSource {
         keyTypes.stream().allMatch(DataType::hasLongEncoding)
             ? INDEXED_ROWS_PER_SEARCH
             : INDEXED_TEXTS_PER_SEARCH;
-    joinIndex = join.createJoinIndex();
+    joinIndex = Suppliers.memoize(join::createJoinIndex);
     columns = new DimensionColumns(join);
     pipelineLookup = Suppliers.memoize(this::openPipelineLookup);
     output = columns;
@@ -81,7 +81,7 @@ public final class DimensionLookup implements RowLookup, GatherSource {
         ColumnSource keys = left.selectColumns(keyColumnIndexes);
         boolean matchesAllRows =
             index != null
-                ? joinIndex.findOrdinals(index, keys, rowCount, rightRows)
+                ? joinIndex.get().findOrdinals(index, keys, rowCount, rightRows)
                 : searchOrdinals(keys, rowCount, rightRows);
         selectOrdinals(matchesAllRows, rowCount, leftRows, rightRows);
         return;
