@@ -47,6 +47,11 @@ def write_durations(results: dict[Path, Result], output_path: Path) -> None:
             writer.writerow([get_name(path), round(result.outcome.wall_seconds), round(result.outcome.cpu_seconds)])
 
 
+def count_runnable_threads() -> int:
+    """Excludes the calling thread. See proc_loadavg(5)."""
+    return int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0]) - 1
+
+
 def find_release(variable: str) -> str:
     """Returns the `bin/cohash` for a variable such as COHASH_FORMAT_4. It is built unless the variable is set."""
     command = [str(DIRECTORY.parent / "bin" / "build-release"), variable.rpartition("_")[2]]
@@ -69,6 +74,7 @@ class Runner:
         self.options = options
         self.all_cores = frozenset(os.sched_getaffinity(0))
         self.idle_core_counts: collections.deque[float] = collections.deque(maxlen=LOAD_SAMPLE_COUNT)
+        self.runnable_counts: collections.deque[int] = collections.deque(maxlen=LOAD_SAMPLE_COUNT)
         self.releases: dict[str, Future[str]] = {}
         self.running: dict[Future[dict[Path, Result]], tuple[Job, Allocation]] = {}
 
@@ -95,11 +101,13 @@ class Runner:
     def measure_load(self) -> MachineLoad:
         busy_percents = psutil.cpu_percent(POLL_INTERVAL_SECONDS, percpu=True)
         self.idle_core_counts.append(sum(1 - busy_percents[core] / 100 for core in self.all_cores))
+        self.runnable_counts.append(count_runnable_threads())
         memory = psutil.virtual_memory()
         return MachineLoad(
             # A short gap in the load admits no script.
             idle_core_count=min(self.idle_core_counts[-1], statistics.mean(self.idle_core_counts)),
             has_free_memory=memory.available > MIN_AVAILABLE_MEMORY_FRACTION * memory.total,
+            runnable_threads_per_core=statistics.mean(self.runnable_counts) / len(busy_percents),
         )
 
     def choose_job(self, pending: list[Job], load: MachineLoad) -> tuple[Job, Allocation] | None:
@@ -108,7 +116,9 @@ class Runner:
         allocations = [allocation for _, allocation in self.running.values()]
         current_time = time.monotonic()
         job = next((job for job in ready if job.reserved_core_count), None)
-        if job and (cores := choose_reserved_cores(job.reserved_core_count, self.all_cores, allocations, load)):
+        if job and (
+            cores := choose_reserved_cores(job.reserved_core_count, self.all_cores, allocations, load, current_time)
+        ):
             return job, Allocation(cores, True, current_time)
         job = next((job for job in ready if not job.reserved_core_count), None)
         if job and can_start_shared_script(self.all_cores, allocations, load, current_time):

@@ -8,7 +8,9 @@ MIN_UNRESERVED_CORE_COUNT = 2
 # So many shared scripts run even if other programs keep every core busy.
 MIN_SCRIPTS_PER_CORE = 0.1
 MAX_SCRIPTS_PER_CORE = 1.5
-MIN_IDLE_FRACTION = 0.05
+MIN_IDLE_FRACTION = 0.04
+# Reserved cores idle in gaps too short for the kernel to fill, even while threads queue on the other cores.
+MAX_RUNNABLE_THREADS_PER_CORE = 1.75
 # A script begins by starting a cluster, whose load shows in the idle time only after this delay.
 START_DELAY_SECONDS = 1.5
 START_CORE_COUNT = 1.5
@@ -18,6 +20,8 @@ START_CORE_COUNT = 1.5
 class MachineLoad:
     idle_core_count: float
     has_free_memory: bool
+    # Of the whole machine.
+    runnable_threads_per_core: float
 
 
 @dataclasses.dataclass(frozen=True)
@@ -27,8 +31,20 @@ class Allocation:
     start_time: float
 
 
+def count_starting_scripts(running: list[Allocation], current_time: float) -> int:
+    return sum(current_time - allocation.start_time < START_DELAY_SECONDS for allocation in running)
+
+
+def has_idle_cores(
+    all_cores: frozenset[int], running: list[Allocation], load: MachineLoad, current_time: float
+) -> bool:
+    idle_core_count = load.idle_core_count - START_CORE_COUNT * count_starting_scripts(running, current_time)
+    is_congested = load.runnable_threads_per_core > MAX_RUNNABLE_THREADS_PER_CORE
+    return not is_congested and idle_core_count >= max(0.5, MIN_IDLE_FRACTION * len(all_cores))
+
+
 def choose_reserved_cores(
-    core_count: int, all_cores: frozenset[int], running: list[Allocation], load: MachineLoad
+    core_count: int, all_cores: frozenset[int], running: list[Allocation], load: MachineLoad, current_time: float
 ) -> frozenset[int] | None:
     """Returns `core_count` cores that no other script has reserved, or None if the script must wait."""
     reserved_cores = {core for allocation in running if allocation.is_reserved for core in allocation.cores}
@@ -36,6 +52,9 @@ def choose_reserved_cores(
     if running and (not load.has_free_memory or len(all_cores) - total_count < MIN_UNRESERVED_CORE_COUNT):
         return None
     if reserved_cores and total_count > MAX_RESERVED_FRACTION * len(all_cores):
+        return None
+    # With their priority, several such scripts would starve the programs that already fill the machine.
+    if reserved_cores and not has_idle_cores(all_cores, running, load, current_time):
         return None
     return frozenset(sorted(all_cores - reserved_cores)[:core_count])
 
@@ -51,7 +70,6 @@ def can_start_shared_script(
         return False
     if len(running) >= MAX_SCRIPTS_PER_CORE * len(all_cores):
         return False
-    starting_count = sum(current_time - allocation.start_time < START_DELAY_SECONDS for allocation in running)
-    if len(running) < MIN_SCRIPTS_PER_CORE * len(all_cores) and not starting_count:
+    if len(running) < MIN_SCRIPTS_PER_CORE * len(all_cores) and not count_starting_scripts(running, current_time):
         return True
-    return load.idle_core_count - START_CORE_COUNT * starting_count >= max(0.5, MIN_IDLE_FRACTION * len(all_cores))
+    return has_idle_cores(all_cores, running, load, current_time)
