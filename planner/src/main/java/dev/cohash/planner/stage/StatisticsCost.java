@@ -3,6 +3,7 @@ package dev.cohash.planner.stage;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
@@ -31,6 +32,11 @@ public final class StatisticsCost {
 
   private static final double MIN_PARTITIONS_PER_GROUP = 4;
 
+  /**
+   * The row of each distinct value has the statistics of all such calls, so it counts as a group.
+   */
+  private static final int MIN_DISTINCT_CALL_COUNT = 5;
+
   private StatisticsCost() {}
 
   /** Returns whether {@code plan} has a large grouping with few rows per group and partition. */
@@ -42,13 +48,20 @@ public final class StatisticsCost {
         plan.root(),
         node ->
             node instanceof PlanNode.Aggregate aggregate
-                && !aggregate.keys().isEmpty()
+                && (!aggregate.keys().isEmpty() || hasManyDistinctCalls(aggregate))
                 && aggregate.input() instanceof PlanNode.Gather gather
                 && context.getProperties(gather.input()).isPartitioned()
                 && dominatesGrouping(
-                    sizes.estimateRowCount(aggregate),
+                    hasManyDistinctCalls(aggregate)
+                        ? sizes.estimateStateCount(aggregate)
+                        : sizes.estimateRowCount(aggregate),
                     sizes.estimateRowCount(gather),
                     catalog.partitionCount()));
+  }
+
+  private static boolean hasManyDistinctCalls(PlanNode.Aggregate aggregate) {
+    return aggregate.calls().stream().filter(AggregateCall::distinct).count()
+        >= MIN_DISTINCT_CALL_COUNT;
   }
 
   private static boolean dominatesGrouping(
