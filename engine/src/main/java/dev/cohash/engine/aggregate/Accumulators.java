@@ -1,11 +1,15 @@
 package dev.cohash.engine.aggregate;
 
+import dev.cohash.common.format.TypeLimits;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.operator.Layouts;
 import java.util.ArrayList;
@@ -26,8 +30,25 @@ final class Accumulators {
   static List<Expression> getInputs(AggregateCall call) {
     List<Expression> factors = ExactFloatSumAccumulator.findFactors(call);
     List<Expression> inputs = new ArrayList<>(factors.isEmpty() ? call.arguments() : factors);
+    if (call.function() == AggregateFunction.PERCENTILE_CONT && !call.distinct()) {
+      inputs.set(0, stripDoubleCast(inputs.getFirst()));
+    }
     inputs.addAll(Plans.getSortVariables(call.orderBy()));
     return inputs;
+  }
+
+  /** The cast keeps the order, and a number sorts faster by its few bits than as a double. */
+  private static Expression stripDoubleCast(Expression value) {
+    return value instanceof Call call
+            && call.function() == ScalarFunction.CAST
+            && call.type().kind() == TypeKind.DOUBLE
+            && call.arguments().getFirst() instanceof Expression number
+            && number.type().kind().isNumber()
+            && number.type().hasLongEncoding()
+            && (number.type().kind().isInteger() || number.type().precision() > 0)
+            && number.type().precision() <= TypeLimits.MAX_LONG_DIGITS
+        ? number
+        : value;
   }
 
   static Accumulator createAccumulator(

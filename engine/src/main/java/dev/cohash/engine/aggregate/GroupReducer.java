@@ -120,10 +120,7 @@ final class GroupReducer {
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           "percentile value %s is not between 0 and 1".formatted(number));
     }
-    long totalWeight = 0;
-    for (int position = start; position < end; position++) {
-      totalWeight += getWeight(position);
-    }
+    long totalWeight = sumWeights(start, end);
     if (totalWeight == 0) {
       return null;
     }
@@ -141,12 +138,27 @@ final class GroupReducer {
         rank - Math.floor(rank));
   }
 
+  private boolean hasWeights() {
+    return call.arguments().size() >= WEIGHT_COLUMN;
+  }
+
+  private long sumWeights(int start, int end) {
+    if (!hasWeights() && tuples.columns().get(VALUE_COLUMN).nulls() == null) {
+      return (long) end - start;
+    }
+    long totalWeight = 0;
+    for (int position = start; position < end; position++) {
+      totalWeight += getWeight(position);
+    }
+    return totalWeight;
+  }
+
   private long getWeight(int position) {
     int row = order[position];
     if (tuples.columns().get(VALUE_COLUMN).isNull(row)) {
       return 0;
     }
-    if (call.arguments().size() < WEIGHT_COLUMN) {
+    if (!hasWeights()) {
       return 1;
     }
     LongVector weights = (LongVector) tuples.columns().get(WEIGHT_COLUMN);
@@ -155,6 +167,9 @@ final class GroupReducer {
 
   /** Returns the value at a zero-based rank, which is below the total weight of the group. */
   private @Nullable Object findValue(int start, long rank) {
+    if (!hasWeights()) {
+      return getValue(start + (int) rank); // NULLs are last.
+    }
     int position = start;
     for (long weight = getWeight(position); weight <= rank; weight += getWeight(position)) {
       position++;

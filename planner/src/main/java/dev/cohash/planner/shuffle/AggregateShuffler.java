@@ -21,11 +21,15 @@ record AggregateShuffler(Exchanges exchanges, SizeEstimator sizes) {
   /** The coordinator merges up to this many partial groups of all ranges. */
   private static final double MAX_GATHERED_GROUP_COUNT = 500_000;
 
+  /** A group with a larger share of the rows than one in this many is better counted in bins. */
+  private static final int MIN_PERCENTILE_RANGE_COUNT = 4;
+
   /** Returns {@code aggregate} over {@code input}; its own input only provides estimates. */
   Relation planAggregate(PlanNode.Aggregate aggregate, Relation input) {
     if (input.isInPartitions()
         && StagePlanner.isDecomposable(aggregate)
-        && !exchanges.costs().isLarge(sizes.estimateStateCount(aggregate))) {
+        && !exchanges.costs().isLarge(sizes.estimateStateCount(aggregate))
+        && !dividesPercentiles(aggregate, input)) {
       return exchanges.applyOnCoordinator(aggregate, input); // The query tree merges the groups.
     }
     if (input.findRanges(aggregate.keys()).isEmpty()) {
@@ -40,6 +44,16 @@ record AggregateShuffler(Exchanges exchanges, SizeEstimator sizes) {
     return exchanges
         .colocateKeys(input, aggregate.keys())
         .mapPlans(plan -> aggregate.replaceInputs(List.of(plan)));
+  }
+
+  /** Returns whether the bins are many, and a sample confirms that no group has most rows. */
+  private boolean dividesPercentiles(PlanNode.Aggregate aggregate, Relation input) {
+    return ShuffleChooser.hasManyBins(aggregate, sizes, exchanges.costs())
+        && exchanges
+                .sampleKeys(input, Exchanges.createAscendingKeys(aggregate.keys()))
+                .findHeavyKeys(MIN_PERCENTILE_RANGE_COUNT)
+                .rowCount()
+            == 0;
   }
 
   /** Returns the only argument of DISTINCT calls, if nothing else prevents a merge. */

@@ -120,8 +120,10 @@ public final class ShuffleChooser {
     boolean isLarge =
         switch (node) {
           case PlanNode.Aggregate aggregate when isMergedByTree(aggregate) ->
-              requiresExact
-                  && costs.isLarge(estimateDivisibleStateCount(aggregate, sizes) / GROUPING_FACTOR);
+              (requiresExact
+                      && costs.isLarge(
+                          estimateDivisibleStateCount(aggregate, sizes) / GROUPING_FACTOR))
+                  || hasManyBins(aggregate, sizes, costs);
           case PlanNode.Aggregate _, PlanNode.Window _, PlanNode.Join _ ->
               node.getInputs().stream().anyMatch(input -> gathersManyRows(input, sizes));
           case PlanNode.Limit limit ->
@@ -141,6 +143,13 @@ public final class ShuffleChooser {
     return AggregateShuffler.findDistinctArgument(aggregate).isPresent()
         ? sizes.estimateStateCount(aggregate)
         : sizes.estimateRowCount(aggregate);
+  }
+
+  /** The coordinator selects percentiles from all bins, and a sample of them estimates nothing. */
+  static boolean hasManyBins(
+      PlanNode.Aggregate aggregate, SizeEstimator sizes, ShuffleCosts costs) {
+    double binCount = aggregate.keys().isEmpty() ? 0 : sizes.estimateBinCount(aggregate);
+    return binCount > 0 && costs.isLarge(binCount / GROUPING_FACTOR);
   }
 
   static boolean isMergedByTree(PlanNode.Aggregate aggregate) {

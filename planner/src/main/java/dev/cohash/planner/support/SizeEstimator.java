@@ -36,6 +36,9 @@ public final class SizeEstimator {
   /** The consecutive integers of a distinct count that the query tree sends in one row. */
   private static final double PACKED_VALUE_COUNT = 32;
 
+  /** The values of a group, such as the prices of a product, mostly lie within one doubling. */
+  private static final double BINS_PER_GROUP = 256;
+
   private final PlannerContext context;
   private final RelationEstimator relations;
   private final boolean isPessimistic;
@@ -77,6 +80,30 @@ public final class SizeEstimator {
         .filter(AggregateCall::distinct)
         .mapToDouble(call -> estimateValueRowCount(aggregate, call))
         .reduce(estimateRowCount(aggregate), Math::max);
+  }
+
+  /**
+   * Returns the histogram bins in which the percentiles of all groups of {@code aggregate} merge.
+   */
+  public double estimateBinCount(PlanNode.Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .filter(
+            call ->
+                call.function() == AggregateFunction.PERCENTILE_CONT
+                    || call.function() == AggregateFunction.PERCENTILE_DISC)
+        .mapToDouble(
+            call ->
+                readsOnlyIntegers(call)
+                    ? estimateValueRowCount(aggregate, call)
+                    : estimateRowCount(aggregate.input()))
+        .map(valueCount -> Math.min(valueCount, estimateRowCount(aggregate) * BINS_PER_GROUP))
+        .sum();
+  }
+
+  /** Other values have no statistics, and are measures where they have a percentile. */
+  private static boolean readsOnlyIntegers(AggregateCall call) {
+    return Expressions.getVariables(call.arguments().getFirst()).stream()
+        .allMatch(variable -> variable.type().kind().isInteger());
   }
 
   /** Returns 0 if each partition aggregates the values of {@code call} by itself. */

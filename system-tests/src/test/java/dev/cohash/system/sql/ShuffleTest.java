@@ -98,6 +98,9 @@ final class ShuffleTest {
         "SELECT brand, count(DISTINCT o.price), sum(s.price) FROM sales s JOIN offers o USING (sku) GROUP BY 1",
         "SELECT count(DISTINCT brand), count(DISTINCT o.id) FROM sales s JOIN offers o USING (sku)",
         "SELECT count(*) FROM sales s JOIN offers o USING (sku) JOIN offers p ON p.price = s.price",
+        "SELECT id % 300, percentile_cont(0.3) WITHIN GROUP (ORDER BY price::float8), count(price) FROM sales GROUP BY 1",
+        "SELECT id % 40, percentile_disc(0.5) WITHIN GROUP (ORDER BY sku) FILTER (WHERE price > 9) FROM sales GROUP BY 1",
+        "SELECT sku, percentile_cont(0.5) WITHIN GROUP (ORDER BY id::float8) FROM sales GROUP BY 1",
         "SELECT sku, price FROM sales EXCEPT SELECT sku, price FROM offers",
         "SELECT id FROM sales ORDER BY price, id DESC LIMIT 20 OFFSET 1500",
         "SELECT s.id, o.id FROM sales s JOIN offers o USING (sku) ORDER BY o.price DESC, 1, 2"
