@@ -1,11 +1,11 @@
 package dev.cohash.engine.aggregate;
 
-import dev.cohash.common.format.TypeLimits;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
@@ -42,12 +42,10 @@ final class Accumulators {
     return value instanceof Call call
             && call.function() == ScalarFunction.CAST
             && call.type().kind() == TypeKind.DOUBLE
-            && call.arguments().getFirst() instanceof Expression number
-            && number.type().kind().isNumber()
-            && number.type().hasLongEncoding()
-            && (number.type().kind().isInteger() || number.type().precision() > 0)
-            && number.type().precision() <= TypeLimits.MAX_LONG_DIGITS
-        ? number
+            && call.arguments().getFirst().type().kind().isNumber()
+            && call.arguments().getFirst().type().hasLongEncoding()
+            && PercentileAccumulator.supportsType(call.arguments().getFirst().type())
+        ? call.arguments().getFirst()
         : value;
   }
 
@@ -73,7 +71,13 @@ final class Accumulators {
           case COUNTER_SUM -> new BitsAccumulator(true, limits);
           case MIN -> new ExtremeAccumulator(outputType, false, limits);
           case MAX -> new ExtremeAccumulator(outputType, true, limits);
-          case ANY_VALUE, SINGLE_VALUE, PERCENTILE_CONT, PERCENTILE_DISC, ARRAY_AGG ->
+          case PERCENTILE_CONT, PERCENTILE_DISC ->
+              inputTypes.size() == 2
+                      && call.arguments().getLast() instanceof Literal
+                      && PercentileAccumulator.supportsType(inputTypes.getFirst())
+                  ? new PercentileAccumulator(call, inputTypes.getFirst(), limits)
+                  : new CollectingAccumulator(call, inputTypes, limits);
+          case ANY_VALUE, SINGLE_VALUE, ARRAY_AGG ->
               new CollectingAccumulator(call, inputTypes, limits);
         };
     return call.distinct()

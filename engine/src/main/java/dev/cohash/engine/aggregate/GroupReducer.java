@@ -58,8 +58,12 @@ final class GroupReducer {
         yield getValue(start);
       }
       case ARRAY_AGG -> collectElements(start, end);
-      case PERCENTILE_CONT -> computePercentile(start, end, true);
-      case PERCENTILE_DISC -> computePercentile(start, end, false);
+      case PERCENTILE_CONT, PERCENTILE_DISC ->
+          computePercentile(
+              call,
+              tuples.getValue(order[start], FRACTION_COLUMN),
+              sumWeights(start, end),
+              rank -> findValue(start, rank));
       case COUNT, SUM, REPRODUCIBLE_SUM, MIN, MAX, BIT_OR, COUNTER_SUM ->
           throw new IllegalArgumentException(call.function() + " does not collect rows");
     };
@@ -110,25 +114,30 @@ final class GroupReducer {
     return tuples.getValue(order[position], VALUE_COLUMN);
   }
 
-  private @Nullable Object computePercentile(int start, int end, boolean interpolates) {
-    if (!(tuples.getValue(order[start], FRACTION_COLUMN) instanceof Number number)) {
-      return null;
-    }
-    double fraction = Math.abs(number.doubleValue());
-    if (!(fraction <= 1)) {
+  static void checkFraction(@Nullable Object fraction) {
+    if (fraction instanceof Number number && !(Math.abs(number.doubleValue()) <= 1)) {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           "percentile value %s is not between 0 and 1".formatted(number));
     }
-    long totalWeight = sumWeights(start, end);
-    if (totalWeight == 0) {
+  }
+
+  /** {@code ascendingValues} returns the value at a zero-based rank below {@code totalWeight}. */
+  static @Nullable Object computePercentile(
+      AggregateCall call,
+      @Nullable Object signedFraction,
+      long totalWeight,
+      LongFunction<@Nullable Object> ascendingValues) {
+    checkFraction(signedFraction);
+    if (!(signedFraction instanceof Number number) || totalWeight == 0) {
       return null;
     }
+    double fraction = Math.abs(number.doubleValue());
     long lastRank = totalWeight - 1;
     boolean isDescending = Math.copySign(1, number.doubleValue()) < 0;
     LongFunction<@Nullable Object> findRanked =
-        rank -> findValue(start, isDescending ? lastRank - rank : rank);
-    if (!interpolates) {
+        rank -> ascendingValues.apply(isDescending ? lastRank - rank : rank);
+    if (call.function() == AggregateFunction.PERCENTILE_DISC) {
       return findRanked.apply(Math.max(0, (long) Math.ceil(fraction * (double) totalWeight) - 1));
     }
     double rank = fraction * (double) lastRank;
@@ -138,14 +147,7 @@ final class GroupReducer {
         rank - Math.floor(rank));
   }
 
-  private boolean hasWeights() {
-    return call.arguments().size() >= WEIGHT_COLUMN;
-  }
-
   private long sumWeights(int start, int end) {
-    if (!hasWeights() && tuples.columns().get(VALUE_COLUMN).nulls() == null) {
-      return (long) end - start;
-    }
     long totalWeight = 0;
     for (int position = start; position < end; position++) {
       totalWeight += getWeight(position);
@@ -158,7 +160,7 @@ final class GroupReducer {
     if (tuples.columns().get(VALUE_COLUMN).isNull(row)) {
       return 0;
     }
-    if (!hasWeights()) {
+    if (call.arguments().size() < WEIGHT_COLUMN) {
       return 1;
     }
     LongVector weights = (LongVector) tuples.columns().get(WEIGHT_COLUMN);
@@ -167,9 +169,6 @@ final class GroupReducer {
 
   /** Returns the value at a zero-based rank, which is below the total weight of the group. */
   private @Nullable Object findValue(int start, long rank) {
-    if (!hasWeights()) {
-      return getValue(start + (int) rank); // NULLs are last.
-    }
     int position = start;
     for (long weight = getWeight(position); weight <= rank; weight += getWeight(position)) {
       position++;
