@@ -85,8 +85,9 @@ run_separate_build() {
 # The same without the static checks. Then C2 costs Maven's own JVM more time than it saves. The
 # test JVMs size their thread pools for at most 8 cores, since about ten of them share the machine.
 run_quick_build() {
+  local test_options="-XX:ActiveProcessorCount=$((core_count < 8 ? core_count : 8)) -XX:CICompilerCount=2"
   MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" run_separate_build "$1" -Dquick \
-    -Dcohash.testJavaOptions="-XX:ActiveProcessorCount=$((core_count < 8 ? core_count : 8))" "${@:2}"
+    -Dcohash.testJavaOptions="$test_options" "${@:2}"
 }
 
 # Runs the system tests that match the pattern $2 as the build $1. ${@:3} go to Maven.
