@@ -19,10 +19,13 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Compares random transactions with PostgreSQL: each row count, each error, and the tables inside
@@ -125,9 +128,17 @@ final class RandomWriteTest {
   private final List<String> history = new ArrayList<>();
   private long lastKey;
 
+  /** When a node restarts, once in each transaction. */
+  enum Restart {
+    NEVER,
+    BETWEEN_STATEMENTS,
+    DURING_A_STATEMENT
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void matchesPostgres(boolean hasFaults, @TempDir Path directory) throws Exception {
+  @EnumSource
+  void matchesPostgres(Restart restart, @TempDir Path directory) throws Exception {
+    boolean hasFaults = restart != Restart.NEVER;
     assumeTrue(PostgresServer.isInstalled());
     try (BucketOrder _ = BucketOrder.forceIf(!hasFaults);
         NodeWrites nodeWrites = new NodeWrites();
@@ -147,8 +158,12 @@ final class RandomWriteTest {
             expected,
             actual,
             nodeWrites,
+            () ->
+                restart == Restart.DURING_A_STATEMENT
+                    ? scheduleRestart(cluster)
+                    : CompletableFuture.completedFuture(null),
             () -> {
-              if (hasFaults) {
+              if (restart == Restart.BETWEEN_STATEMENTS) {
                 restartNode(cluster, directory);
               }
             });
@@ -158,7 +173,11 @@ final class RandomWriteTest {
   }
 
   private void runTransaction(
-      Connection expected, Connection actual, NodeWrites nodeWrites, Runnable fault)
+      Connection expected,
+      Connection actual,
+      NodeWrites nodeWrites,
+      Supplier<CompletableFuture<?>> concurrentFault,
+      Runnable fault)
       throws SQLException {
     int statementCount = random.nextInt(1, 6);
     int faultIndex = random.nextInt(statementCount);
@@ -186,9 +205,12 @@ final class RandomWriteTest {
         Sql.execute(actual, "ROLLBACK");
         return;
       }
+      CompletableFuture<?> faultEnd =
+          index == faultIndex ? concurrentFault.get() : CompletableFuture.completedFuture(null);
       assertThatCode(() -> assertThat(executeUpdate(actual, sql)).isEqualTo(rowCount))
           .as("%s", history)
           .doesNotThrowAnyException();
+      faultEnd.join();
       if (index == faultIndex) {
         fault.run();
       }
@@ -215,6 +237,21 @@ final class RandomWriteTest {
     }
     cluster.startNode(nodeId);
     history.add("restart of node " + nodeId);
+  }
+
+  /** Restarts a node within about the time of a statement, whose writers may then run twice. */
+  private CompletableFuture<?> scheduleRestart(TestCluster cluster) {
+    int nodeId = random.nextInt(NODE_COUNT);
+    int delayMillis = random.nextInt(40);
+    cluster.awaitReplication();
+    history.add("restart of node %d after %d ms".formatted(nodeId, delayMillis));
+    return CompletableFuture.runAsync(
+        () -> {
+          cluster.stopNode(nodeId);
+          cluster.startNode(nodeId);
+        },
+        CompletableFuture.delayedExecutor(
+            delayMillis, TimeUnit.MILLISECONDS, task -> Thread.ofPlatform().start(task)));
   }
 
   private String generateStatement() {
