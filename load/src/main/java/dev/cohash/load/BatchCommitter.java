@@ -67,6 +67,10 @@ final class BatchCommitter {
   private final CatalogOverlay overlay;
   private final CommitRequest request;
   private final ContentDigest digest;
+
+  /** Of the tables that the transaction truncated, and then replaced by a copy. */
+  private final Set<Integer> truncatedLineageIds;
+
   private final CommitPriority priority;
   private @Nullable Concatenation concatenation;
 
@@ -78,12 +82,14 @@ final class BatchCommitter {
       StepChain steps,
       CatalogOverlay overlay,
       CommitRequest request,
-      ContentDigest digest) {
+      ContentDigest digest,
+      Set<Integer> truncatedLineageIds) {
     this.context = context;
     this.steps = steps;
     this.overlay = overlay;
     this.request = request;
     this.digest = digest;
+    this.truncatedLineageIds = truncatedLineageIds;
     priority = new CommitPriority(context);
   }
 
@@ -201,16 +207,12 @@ final class BatchCommitter {
     // A replica may still join the rows of a dropped table to their parents, so those must stay.
     for (int ancestorId :
         steps.listAncestorIds(Sets.difference(tableWrites.keySet(), tableIds), committed)) {
-      tableWrites.putIfAbsent(
-          ancestorId,
-          new TableWrite(
-              ancestorId,
-              KeyRanges.EMPTY,
-              false,
-              TableWrite.NO_READ_VERSION,
-              KeyRanges.EMPTY,
-              KeyRanges.EMPTY,
-              false));
+      tableWrites.putIfAbsent(ancestorId, createKeylessWrite(ancestorId, false));
+    }
+    for (Table table : state.catalog().tables()) {
+      if (truncatedLineageIds.contains(table.getLineageId())) {
+        tableWrites.merge(table.id(), createKeylessWrite(table.id(), true), TableWrite::computeUnion);
+      }
     }
     tableWrites.keySet().retainAll(tableIds);
     splitRows.keySet().retainAll(tableIds);
@@ -239,6 +241,10 @@ final class BatchCommitter {
                 .toList(),
             request.files())
         .retainStatistics(tableIds);
+  }
+
+  private static TableWrite createKeylessWrite(int tableId, boolean isTruncation) {
+    return new TableWrite(tableId, KeyRanges.EMPTY, false, TableWrite.NO_READ_VERSION, KeyRanges.EMPTY, KeyRanges.EMPTY, isTruncation);
   }
 
   /**

@@ -52,6 +52,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -87,6 +88,11 @@ public final class LoadBatch implements AutoCloseable {
   private final Map<Integer, Long> sourceVersions = new HashMap<>();
   private final Map<Integer, WrittenTable> writtenTablesById = new TreeMap<>();
   private final Map<Integer, Runnable> writeReleasesByTableId = new HashMap<>();
+  private final Set<Integer> truncatedLineageIds = new HashSet<>();
+
+  /** Of those, the tables that a copy has replaced since, which discarded their truncation. */
+  private final Set<Integer> copiedLineageIds = new HashSet<>();
+
   private CatalogOverlay overlay = CatalogOverlay.EMPTY;
   private volatile @Nullable FirstAttempt firstAttempt;
 
@@ -143,6 +149,13 @@ public final class LoadBatch implements AutoCloseable {
     readVersions.remove(table.id());
     sourceVersions.remove(table.id());
     keyCheck.resetIndexes();
+  }
+
+  /** Makes the commit record a truncation of {@code table} for the copy that replaces it. */
+  public void retainTruncation(Table table) {
+    if (truncatedLineageIds.contains(table.getLineageId())) {
+      copiedLineageIds.add(table.getLineageId());
+    }
   }
 
   /** Adapts the earlier writes to the transaction's own ALTER TABLE. New columns are NULL. */
@@ -376,6 +389,7 @@ public final class LoadBatch implements AutoCloseable {
     getStatementOrder().endStatement();
     recordTable(table);
     rows.truncateTable(table);
+    truncatedLineageIds.add(table.getLineageId());
     keyCheck.resetIndexes();
   }
 
@@ -406,7 +420,7 @@ public final class LoadBatch implements AutoCloseable {
     if (!request.isResend()) {
       new ReadRowCheck(context).confirmSkippedKeys(getContents());
     }
-    BatchCommitter committer = new BatchCommitter(context, steps, overlay, completeRequest, digest);
+    BatchCommitter committer = new BatchCommitter(context, steps, overlay, completeRequest, digest, copiedLineageIds);
     return runKeyCheck(() -> committer.commitBatch(this::appendLastStep));
   }
 
@@ -437,7 +451,7 @@ public final class LoadBatch implements AutoCloseable {
 
   /** Fails as {@link #commitTransaction} would on a key violation, and stores nothing. */
   public void checkKeys(CommitRequest request) {
-    new BatchCommitter(context, steps, overlay, request, digest).checkKeys(getContents());
+    new BatchCommitter(context, steps, overlay, request, digest, copiedLineageIds).checkKeys(getContents());
   }
 
   public boolean hasRows(int tableId) {
@@ -451,7 +465,7 @@ public final class LoadBatch implements AutoCloseable {
 
   /** Returns whether a commit would neither store nor check anything. */
   public boolean isEmpty() {
-    return rows.listTableIds().isEmpty() && steps.isEmpty();
+    return rows.listTableIds().isEmpty() && steps.isEmpty() && copiedLineageIds.isEmpty();
   }
 
   @Override

@@ -383,6 +383,9 @@ final class SchemaChanges {
       List<Table> droppedTables = CatalogOverlay.listDroppedTables(state.catalog(), after);
       batch.checkDiscardedRows(droppedTables, !hasCopy);
       droppedTables.forEach(batch::dropTable);
+      if (hasCopy) {
+        droppedTables.forEach(batch::retainTruncation);
+      }
     }
   }
 

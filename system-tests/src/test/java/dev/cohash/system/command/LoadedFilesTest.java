@@ -155,6 +155,8 @@ class LoadedFilesTest {
   @ValueSource(
       strings = {
         "TRUNCATE staff",
+        "BEGIN; TRUNCATE staff; ALTER TABLE staff ALTER salary TYPE float8; COMMIT",
+        "BEGIN; ALTER TABLE staff ALTER salary TYPE float8; TRUNCATE staff; ALTER TABLE staff ALTER salary TYPE text; COMMIT",
         "DROP TABLE staff; " + CREATE_TABLE,
         "ALTER TABLE staff RENAME TO former; " + CREATE_TABLE
       })
