@@ -112,6 +112,10 @@ final class FileOptions {
     var _ = getTimeZone();
   }
 
+  boolean ignoresColumns() {
+    return !ignoredColumnNames.isEmpty();
+  }
+
   boolean isIgnored(String fieldName) {
     return ignoredColumnNames.stream()
         .anyMatch(name -> name.strip().equalsIgnoreCase(fieldName.strip()));

@@ -39,6 +39,7 @@ final class LoadJob {
   final TargetCatalog catalog;
   final FileInspector inspector;
   final OriginalFiles originals;
+  private final boolean ignoresColumns;
   private final Map<BatchFiles, SourceDirectory> directories = new LinkedHashMap<>();
 
   /** {@code label} is the {@code --batch-id} of a command that loads directories, or empty. */
@@ -47,11 +48,13 @@ final class LoadJob {
       String label,
       @Nullable DuplicateAction duplicateAction,
       boolean isUpsert,
+      boolean ignoresColumns,
       TargetCatalog catalog,
       FileInspector inspector) {
     this.label = label;
     this.duplicateAction = duplicateAction;
     this.isUpsert = isUpsert;
+    this.ignoresColumns = ignoresColumns;
     this.catalog = catalog;
     this.inspector = inspector;
     for (BatchFiles batch : batches) {
@@ -114,7 +117,7 @@ final class LoadJob {
           }
         });
     return new FileRequest(
-        id, label, fileSets, knownVersion, duplicateAction == DuplicateAction.LOAD);
+        id, label, ignoresColumns, fileSets, knownVersion, duplicateAction == DuplicateAction.LOAD);
   }
 
   FileRequest describeNamedFiles(BatchFiles batch) {
@@ -138,7 +141,7 @@ final class LoadJob {
                   FileSet.Scope.NAMED,
                   FileList.packFiles(files.stream().map(inspector::describeFile).toList())));
     }
-    return new FileRequest(id, label, fileSets, 0, true);
+    return new FileRequest(id, label, ignoresColumns, fileSets, 0, true);
   }
 
   private static Path getParent(TableFile file) {

@@ -65,7 +65,7 @@ final class SimulatedLoader {
                     .toList());
     ResumePlanner planner =
         new ResumePlanner(
-            new LoadJob(batches, "", action, upsert, catalog, inspector),
+            new LoadJob(batches, "", action, upsert, false, catalog, inspector),
             new HistorySnapshot(List.copyOf(loads), legacyLoads));
     List<String> names = new ArrayList<>();
     for (BatchFiles batch : batches) {

@@ -19,6 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record FileRequest(
     long jobId,
     String label,
+    boolean ignoresColumns,
     Map<Long, List<FileSet>> fileSets,
     long knownVersion,
     boolean ignoresUnreadableLoads) {

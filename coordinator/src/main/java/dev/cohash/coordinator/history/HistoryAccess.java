@@ -6,6 +6,9 @@ import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.metadata.commit.FileSet;
+import dev.cohash.common.catalog.Privilege;
+
 import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.commit.FileLoad;
@@ -26,6 +29,7 @@ public final class HistoryAccess {
   private final Map<Long, Table> tablesByOid;
   private final Map<Integer, Boolean> readabilityByTableId = new HashMap<>();
   private final Map<Integer, Boolean> ownershipByTableId = new HashMap<>();
+  private final Map<Integer, Boolean> insertabilityByTableId = new HashMap<>();
 
   public HistoryAccess(Role role, Catalog catalog) {
     this.role = role;
@@ -35,20 +39,35 @@ public final class HistoryAccess {
             .collect(toMap(SystemCatalog::getTableOid, table -> table, (original, _) -> original));
   }
 
-  public boolean canReadTable(Table table) {
+  private boolean canReadTable(Table table) {
     return readabilityByTableId.computeIfAbsent(
         table.id(), _ -> authorizer.canReadColumns(role, table.name(), table.listColumnIndexes()));
   }
 
-  /** The role that sent the files has seen them. */
-  public boolean canReadLoad(Table table, FileLoad load) {
-    return load.job().roleId() == role.id() || canReadTable(table);
+  /** A role that loads into the table needs every path, or it would load a directory twice. */
+  boolean canReadAllPaths(Table table) {
+    return canReadTable(table)
+        && insertabilityByTableId.computeIfAbsent(
+            table.id(),
+            _ -> isOwner(table) || authorizer.isSatisfied(role, new Requirement.AnyColumn(table.name(), Privilege.INSERT)));
   }
 
-  /** The hashes of a stale load may show rows that were deleted before the role could read them. */
+  /** A path with {@code COLUMN=VALUE} directories shows values, as the hashes do. */
+  public boolean canReadLoad(Table table, TableHistory history, FileLoad load) {
+    FileSet fileSet = load.fileSet();
+    boolean hasValues = !fileSet.partitionHashes().isEmpty() || fileSet.location().contains("=");
+    return canReadHashes(table, history, load)
+        || (hasValues ? canReadAllPaths(table) : canReadTable(table));
+  }
+
+  /**
+   * The role that sent the files has seen them. To others, the hashes may show columns that were
+   * never stored, or rows that were deleted before the role could read them.
+   */
   public boolean canReadHashes(Table table, TableHistory history, FileLoad load) {
+    boolean hasOnlyStoredValues = load.loadVersion() > history.staleVersion() && !load.job().ignoresColumns();
     return load.job().roleId() == role.id()
-        || (canReadTable(table) && (load.loadVersion() > history.staleVersion() || isOwner(table)));
+        || (canReadTable(table) && (hasOnlyStoredValues || isOwner(table)));
   }
 
   /** Returns true for any id that is not a {@link LegacyBatchId}, and so has no hashes of rows. */

@@ -47,7 +47,7 @@ public final class HistoryCheck {
             });
     commit =
         new FileCommit(
-            new FileJob(request.jobId(), role.id(), request.label()),
+            new FileJob(request.jobId(), role.id(), request.label(), request.ignoresColumns()),
             fileSets,
             request.knownVersion(),
             request.ignoresUnreadableLoads());
@@ -90,7 +90,7 @@ public final class HistoryCheck {
       boolean mayOverlap =
           access.canReadHashes(table, history, load)
               ? overlaps.test(load)
-              : access.canReadLoad(table, load) && load.job().id() != commit.job().id();
+              : access.canReadLoad(table, history, load) && load.job().id() != commit.job().id();
       if (mayOverlap) {
         // The client will rely on that load, so it must be durable and visible first.
         metadata.publishVersion(load.loadVersion());
@@ -107,14 +107,14 @@ public final class HistoryCheck {
     String label = commit.job().label();
     TableHistory history =
         metadata.getTableHistory(
-            table.getLineageId(), access.canReadTable(table) ? Long.MAX_VALUE : 0);
+            table.getLineageId(), access.canReadAllPaths(table) ? Long.MAX_VALUE : 0);
     boolean hasLoad =
         history.loads().stream()
             .anyMatch(
                 load ->
                     load.job().label().equals(label)
                         && load.fileSet().isSameDirectory(directory)
-                        && !access.canReadLoad(table, load));
+                        && !access.canReadLoad(table, history, load));
     String locationHash = LegacyBatchId.hashLocation(directory.location());
     long truncationVersion = getTruncationVersion(metadata, table);
     boolean hasLegacyId =

@@ -93,7 +93,7 @@ final class LoadedFilesView {
     for (Table table : tables) {
       TableHistory history = metadata.getTableHistory(table.getLineageId(), 0);
       for (FileLoad load : history.loads()) {
-        if (load.loadVersion() <= lastVersion && access.canReadLoad(table, load)) {
+        if (load.loadVersion() <= lastVersion && access.canReadLoad(table, history, load)) {
           addLoad(table, load, access.canReadHashes(table, history, load));
         }
       }

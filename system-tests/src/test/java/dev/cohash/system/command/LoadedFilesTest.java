@@ -97,6 +97,30 @@ class LoadedFilesTest {
   }
 
   @Test
+  void hidesTheHashesOfFilesWithAnIgnoredColumn() throws Exception {
+    execute(admin, "ALTER TABLE staff DROP COLUMN salary");
+    assertLoaded(runLoad("admin", directory, "--ignore-column=salary"));
+
+    assertThat(queryAs("reader", HASH_QUERY)).containsExactly("f");
+    assertThat(runLoad("reader", directory, "--ignore-column=salary").output()).contains("skipped");
+  }
+
+  @Test
+  void hidesAPathWithRemovedValuesFromRolesThatOnlyRead() throws Exception {
+    Path partition = Files.createDirectories(directory.resolve("salary=52000"));
+    Files.writeString(partition.resolve("staff.csv"), "id\n3\n");
+    assertLoaded(runLoad("admin", directory));
+    execute(admin, "GRANT SELECT ON staff TO clerk");
+    String query = "SELECT location LIKE '%52000%' FROM cohash.loaded_files ORDER BY 1";
+    assertThat(queryAs("clerk", query)).containsExactly("f", "t");
+
+    execute(admin, "UPDATE staff SET salary = 0");
+
+    assertThat(queryAs("clerk", query)).containsExactly("f");
+    assertThat(runLoad("reader", partition).output()).contains("skipped");
+  }
+
+  @Test
   void roleThatCannotReadResumesItsOwnLoadsAndStopsAtOthers() throws Exception {
     assertLoaded(runLoad("admin", directory));
     Path file = writeFile("day-2/staff.csv", "3,300");
@@ -116,7 +140,7 @@ class LoadedFilesTest {
           """
           SET ROLE clerk; BEGIN; SET LOCAL cohash.batch_id = 'forged'; INSERT INTO former VALUES (1);
           SET LOCAL cohash.batch_files = '{"jobId": 1, "label": "", "fileSets": {"%s": %s},
-            "knownVersion": 0, "ignoresUnreadableLoads": false}'; COMMIT"""
+            "knownVersion": 0, "ignoresColumns": false, "ignoresUnreadableLoads": false}'; COMMIT"""
               .formatted(getTableOid(), fileSets);
       try (Connection connection = cluster.openConnection()) {
         assertSqlState(fileSets.equals("[]") ? "42501" : "22023", () -> execute(connection, sql));
