@@ -17,6 +17,7 @@ import java.io.StringReader;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -72,19 +73,27 @@ final class CsvSource implements RowSource {
     checkTitleLines(layout);
     StrayQuoteDetector detector =
         new StrayQuoteDetector(layout.columns(), match.header().delimiter(), nullString);
+    List<SqlException> deferredErrors = new ArrayList<>();
     splitRecords(
         reader,
         match.header(),
         layout,
         (lineNumber, fields) -> {
           int fieldIndex = refusesStrayQuotes ? detector.findMergedField(fields) : -1;
-          if (fieldIndex < 0) {
-            listener.acceptRow(lineNumber, fields);
-          } else {
+          if (fieldIndex >= 0 && !detector.isProseDelimiter()) {
             errorListener.accept(createQuoteError(lineNumber, layout.columns().get(fieldIndex)));
+            return;
           }
+          // A later record may show that the quotes enclose values.
+          if (fieldIndex >= 0 && deferredErrors.isEmpty()) {
+            deferredErrors.add(createQuoteError(lineNumber, layout.columns().get(fieldIndex)));
+          }
+          listener.acceptRow(lineNumber, fields);
         },
         errorListener);
+    if (!detector.hasStandardQuoting()) {
+      deferredErrors.forEach(errorListener);
+    }
   }
 
   private static SqlException createQuoteError(long lineNumber, Column column) {

@@ -593,6 +593,23 @@ class FileLoaderTest {
     assertThat(listRows()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", "|"})
+  void refusesQuotesThatMergeRowsWithBadValues(String delimiter) throws Exception {
+    String text = "id,name,price\n1,\"Untitled,N/A\n2,27\",3\n".replace(",", delimiter);
+
+    assertThat(loadText(text, "").errorOutput()).contains("line 2", "--quoting none");
+    assertThat(listRows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"a, b\"", "\"a\nb\""})
+  void loadsAmbiguousLinesIfAnotherValueNeedsItsQuotes(String value) throws Exception {
+    assertLoaded(loadText("id,name\n1,\"Flat 2\n12, Main St\"\n2," + value + "\n", ""));
+
+    assertThat(listRows()).hasSize(2);
+  }
+
   @Test
   void loadsLinesOfAValueThatCannotBeRows() throws Exception {
     assertLoaded(loadText("id,name\n1,\"Flat 2\n12 Main St, Springfield\"\n", ""));
