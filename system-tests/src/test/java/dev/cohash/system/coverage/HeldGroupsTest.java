@@ -9,6 +9,7 @@ import dev.cohash.engine.GroupSampler;
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -145,6 +146,24 @@ final class HeldGroupsTest {
       tally.addAnswer(answer);
     }
     assertThat(rowCount.sum()).isZero();
+    assertThat(tally.listFailures()).isEmpty();
+  }
+
+  @Test
+  void fallbackAnswerCoversARankingWithoutClearLeaders() {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            GROUPS
+                + "SELECT product_id, week, revenue FROM g ORDER BY revenue DESC, 1, 2 LIMIT 20");
+    SampleTally tally = new SampleTally(query.computeTruth());
+    query.holdResults();
+    query.setTimeout(Duration.ofMinutes(10));
+    query.sampleGroups(GroupSampler.DEFAULT_BYTE_COUNT);
+    tally.addAnswer(query.runQuery(Map.of()));
+    LabeledAnswer sampled = query.runSample(90, new SplittableRandom(1));
+    tally.addAnswer(sampled);
+
+    assertThat(sampled.exact()).isFalse();
     assertThat(tally.listFailures()).isEmpty();
   }
 

@@ -70,11 +70,7 @@ final class RankedGroupsTest {
         query.holdResults();
         query.setTimeout(Duration.ofMinutes(10));
       }
-      for (Runnable path :
-          List.<Runnable>of(
-              () -> query.filterGroups(SAMPLE_BYTES, true),
-              () -> query.filterGroups(SAMPLE_BYTES, false),
-              () -> query.sampleGroups(SAMPLE_BYTES))) {
+      for (Runnable path : listSamplingPaths(query)) {
         path.run();
         LabeledAnswer answer = query.runSample(50, random);
         tally.addAnswer(answer);
@@ -84,14 +80,42 @@ final class RankedGroupsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, n FROM g WHERE n = (SELECT max(n) FROM g)",
+        "SELECT id, n FROM g WHERE n >= (SELECT n FROM g ORDER BY n DESC LIMIT 1 OFFSET 2)",
+        "SELECT id, n FROM g JOIN (SELECT id % 3 AS c, max(n) AS m FROM g GROUP BY 1) x ON id % 3 = c AND n = m",
+        "SELECT id, n FROM (SELECT *, max(n) OVER () AS m FROM g) w WHERE n = m",
+        "SELECT id, n FROM (SELECT *, percent_rank() OVER (ORDER BY n DESC) AS r FROM g) w WHERE r < 0.0001",
+        "SELECT id, n FROM (SELECT *, ntile(7000) OVER (ORDER BY n DESC) AS r FROM g) w WHERE r = 1",
+        "SELECT id, n FROM (SELECT *, sum(n) OVER (ORDER BY n DESC) AS c FROM g) w WHERE c < 250000",
+        "SELECT id, n / sum(n) OVER () AS n FROM g ORDER BY g.n DESC",
+        "SELECT product_id AS id, max(total) AS n FROM (SELECT product_id, sum(amount) AS total FROM lines GROUP BY product_id, week) g GROUP BY 1 ORDER BY 2 DESC"
+      })
+  void otherSelectionsOfLeadersUseNoSample(String sql) {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            "WITH g AS (SELECT product_id AS id, sum(amount) AS n FROM lines GROUP BY 1) " + sql);
+    SplittableRandom random = new SplittableRandom(1);
+    for (Runnable path : listSamplingPaths(query)) {
+      path.run();
+      assertThat(listFirstIds(query.runSample(50, random).table())).containsAnyOf("1", "2", "3");
+    }
+  }
+
   @Test
   void theLeadersOfAFirstWaveHaveEstimates() {
     InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(TOP_PRODUCTS);
     double expected = Double.parseDouble(query.computeTruth().getValue(0, "n"));
     query.filterGroups(SAMPLE_BYTES, false);
 
-    ResultTable table = query.runSample(10, new SplittableRandom(1)).table();
+    LabeledAnswer answer = query.runSample(10, new SplittableRandom(1));
 
+    ResultTable table = answer.table();
+    assertThat(answer.exact()).isFalse();
+    assertThat(table.getValue(0, "n_low")).isNotNull();
+    assertThat(table.getValue(0, "_groups_possibly_missing")).isEqualTo("t");
     assertThat(Double.parseDouble(table.getValue(0, "n")))
         .isBetween(0.9 * expected, 1.1 * expected);
   }
@@ -109,6 +133,13 @@ final class RankedGroupsTest {
     assertThat(answer.exact()).isFalse();
     assertThat(answer.table().rows()).hasSize(1);
     assertThat(answer.table().getValue(0, "_status")).isEqualTo("possibly_missing");
+  }
+
+  private static List<Runnable> listSamplingPaths(InProcessWarehouse.RepeatedQuery query) {
+    return List.of(
+        () -> query.filterGroups(SAMPLE_BYTES, true),
+        () -> query.filterGroups(SAMPLE_BYTES, false),
+        () -> query.sampleGroups(SAMPLE_BYTES));
   }
 
   private static List<String> listFirstIds(ResultTable table) {
