@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Enums;
 import dev.cohash.cli.client.ConnectionOptions;
 import dev.cohash.cli.client.ServerNotices;
-import dev.cohash.common.query.AnswerLayout.ColumnKind;
 import dev.cohash.console.render.Label;
 import dev.cohash.console.render.TextResult;
 import dev.cohash.pgwire.ClientSession;
@@ -296,10 +295,8 @@ final class ShellSession implements AutoCloseable {
     return reader.getRowCount();
   }
 
-  /** A result without aggregates estimates nothing, so a part of it is only an incomplete file. */
   private void checkListingComplete(Label label) throws SQLException {
-    if (!label.groupsPossiblyMissing()
-        || !label.layout().columnKinds().stream().allMatch(ColumnKind.KEY::equals)) {
+    if (!label.listsRowsInPart()) {
       return;
     }
     try (Statement statement = connection.createStatement();

@@ -90,6 +90,18 @@ public record Label(
         : "Values are estimates. For their intervals, select cohash_low() and cohash_high().";
   }
 
+  /**
+   * Returns whether the result is only a part of a list: rows without aggregates, which estimate
+   * nothing, or the groups of a sample. A query that selects a label function has accepted that.
+   */
+  public boolean listsRowsInPart() {
+    List<ColumnKind> kinds = layout.columnKinds();
+    return groupsPossiblyMissing
+        && !kinds.contains(ColumnKind.LABEL)
+        && (kinds.stream().allMatch(ColumnKind.KEY::equals)
+            || (reasons != null && reasons.contains("not fully sampled")));
+  }
+
   public boolean isExact() {
     return answer.equals("exact");
   }
