@@ -211,7 +211,8 @@ final class BatchCommitter {
     }
     for (Table table : state.catalog().tables()) {
       if (truncatedLineageIds.contains(table.getLineageId())) {
-        tableWrites.merge(table.id(), createKeylessWrite(table.id(), true), TableWrite::computeUnion);
+        tableWrites.merge(
+            table.id(), createKeylessWrite(table.id(), true), TableWrite::computeUnion);
       }
     }
     tableWrites.keySet().retainAll(tableIds);
@@ -244,7 +245,14 @@ final class BatchCommitter {
   }
 
   private static TableWrite createKeylessWrite(int tableId, boolean isTruncation) {
-    return new TableWrite(tableId, KeyRanges.EMPTY, false, TableWrite.NO_READ_VERSION, KeyRanges.EMPTY, KeyRanges.EMPTY, isTruncation);
+    return new TableWrite(
+        tableId,
+        KeyRanges.EMPTY,
+        false,
+        TableWrite.NO_READ_VERSION,
+        KeyRanges.EMPTY,
+        KeyRanges.EMPTY,
+        isTruncation);
   }
 
   /**

@@ -420,7 +420,8 @@ public final class LoadBatch implements AutoCloseable {
     if (!request.isResend()) {
       new ReadRowCheck(context).confirmSkippedKeys(getContents());
     }
-    BatchCommitter committer = new BatchCommitter(context, steps, overlay, completeRequest, digest, copiedLineageIds);
+    BatchCommitter committer =
+        new BatchCommitter(context, steps, overlay, completeRequest, digest, copiedLineageIds);
     return runKeyCheck(() -> committer.commitBatch(this::appendLastStep));
   }
 
@@ -451,7 +452,8 @@ public final class LoadBatch implements AutoCloseable {
 
   /** Fails as {@link #commitTransaction} would on a key violation, and stores nothing. */
   public void checkKeys(CommitRequest request) {
-    new BatchCommitter(context, steps, overlay, request, digest, copiedLineageIds).checkKeys(getContents());
+    new BatchCommitter(context, steps, overlay, request, digest, copiedLineageIds)
+        .checkKeys(getContents());
   }
 
   public boolean hasRows(int tableId) {

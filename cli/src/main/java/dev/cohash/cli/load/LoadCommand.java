@@ -135,7 +135,7 @@ public final class LoadCommand implements Callable<Integer> {
                     batchId != null && batches.getFirst().isDirectory() ? batchId : "",
                     duplicateAction,
                     upsert,
- fileOptions.ignoresColumns(),
+                    fileOptions.ignoresColumns(),
                     catalog,
                     inspector);
             return new LoadScheduler(coordinators, job, sender, progress)

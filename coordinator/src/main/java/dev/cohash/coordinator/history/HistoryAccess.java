@@ -5,13 +5,12 @@ import static java.util.stream.Collectors.toMap;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.catalog.Role;
-import dev.cohash.metadata.commit.FileSet;
 import dev.cohash.common.catalog.Privilege;
-
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.commit.FileLoad;
+import dev.cohash.metadata.commit.FileSet;
 import dev.cohash.metadata.commit.TableHistory;
 import dev.cohash.sql.system.SystemCatalog;
 import java.util.Collection;
@@ -49,7 +48,10 @@ public final class HistoryAccess {
     return canReadTable(table)
         && insertabilityByTableId.computeIfAbsent(
             table.id(),
-            _ -> isOwner(table) || authorizer.isSatisfied(role, new Requirement.AnyColumn(table.name(), Privilege.INSERT)));
+            _ ->
+                isOwner(table)
+                    || authorizer.isSatisfied(
+                        role, new Requirement.AnyColumn(table.name(), Privilege.INSERT)));
   }
 
   /** A path with {@code COLUMN=VALUE} directories shows values, as the hashes do. */
@@ -65,7 +67,8 @@ public final class HistoryAccess {
    * never stored, or rows that were deleted before the role could read them.
    */
   public boolean canReadHashes(Table table, TableHistory history, FileLoad load) {
-    boolean hasOnlyStoredValues = load.loadVersion() > history.staleVersion() && !load.job().ignoresColumns();
+    boolean hasOnlyStoredValues =
+        load.loadVersion() > history.staleVersion() && !load.job().ignoresColumns();
     return load.job().roleId() == role.id()
         || (canReadTable(table) && (hasOnlyStoredValues || isOwner(table)));
   }

@@ -123,7 +123,7 @@ final class LoadHistory {
         int lineageId = catalog.getTable(write.tableId()).getLineageId();
         removeTable(lineageId);
         tables.put(lineageId, new TableHistory(new ArrayList<>(), 0, loadVersion));
-      } else if (write.removesRows()) {
+      } else if (write.removesRows() || replacesRows(commit, write.tableId())) {
         markStale(catalog.getTable(write.tableId()).getLineageId(), loadVersion - 1);
       }
     }
@@ -191,6 +191,12 @@ final class LoadHistory {
         byteCount += estimateBytes(loads);
       }
     }
+  }
+
+  /** An update by primary key and an upsert remove values, but no key. */
+  private static boolean replacesRows(BatchCommit commit, int tableId) {
+    return commit.deltas().stream()
+        .anyMatch(delta -> delta.statistics().getTable(tableId).mayContainRemovedValues());
   }
 
   private void markStale(int lineageId, long loadVersion) {

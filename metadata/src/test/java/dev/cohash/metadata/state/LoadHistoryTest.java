@@ -126,7 +126,8 @@ class LoadHistoryTest {
     FileSet fileSet =
         new FileSet("s3://a/", 0, 0, List.of(), FileSet.Scope.WHOLE, FileList.packFiles(files));
     FileCommit commit =
-        new FileCommit(new FileJob(1, 1, "", false), Map.of(table.id(), List.of(fileSet)), 0, false);
+        new FileCommit(
+            new FileJob(1, 1, "", false), Map.of(table.id(), List.of(fileSet)), 0, false);
     TableWrite write = new TableWrite(table.id(), KeyRanges.EMPTY, false);
     limits = new StateLimits(3 * 3L * fileSet.files().getByteCount() / 2);
 
@@ -148,7 +149,8 @@ class LoadHistoryTest {
         List.of(FileSet.Scope.WHOLE, FileSet.Scope.NAMED, FileSet.Scope.NAMED)) {
       FileSet fileSet = new FileSet("s3://a/", 0, 0, List.of(), scope, files);
       FileCommit commit =
-          new FileCommit(new FileJob(1, 1, "", false), Map.of(table.id(), List.of(fileSet)), 0, false);
+          new FileCommit(
+              new FileJob(1, 1, "", false), Map.of(table.id(), List.of(fileSet)), 0, false);
       history.recordCommit(
           new BatchCommit(1, null, 0, List.of(), List.of(), 0, Map.of(), null, List.of(), commit),
           ++loadVersion,

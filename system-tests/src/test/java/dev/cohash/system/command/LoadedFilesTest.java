@@ -96,6 +96,24 @@ class LoadedFilesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE staff SET salary = 0 WHERE id = 1",
+        "INSERT INTO staff VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET salary = 0",
+        "INSERT INTO staff SELECT n, 0 FROM generate_series(3, 100002) n; COMMIT; UPDATE staff SET salary = 1"
+      })
+  void hidesTheHashesOfValuesThatWereReplacedByKey(String replacement) throws Exception {
+    execute(admin, "ALTER TABLE staff ADD PRIMARY KEY (id)");
+    assertLoaded(runLoad("admin", directory, "--upsert"));
+    execute(admin, "INSERT INTO staff VALUES (0, 0) ON CONFLICT (id) DO UPDATE SET salary = 0");
+    assertThat(queryAs("reader", HASH_QUERY)).containsExactly("t");
+
+    execute(admin, replacement);
+
+    assertThat(queryAs("reader", HASH_QUERY)).containsExactly("f");
+  }
+
   @Test
   void hidesTheHashesOfFilesWithAnIgnoredColumn() throws Exception {
     execute(admin, "ALTER TABLE staff DROP COLUMN salary");
