@@ -149,7 +149,8 @@ public final class ShuffleChooser {
   static boolean hasManyBins(
       PlanNode.Aggregate aggregate, SizeEstimator sizes, ShuffleCosts costs) {
     double binCount = aggregate.keys().isEmpty() ? 0 : sizes.estimateBinCount(aggregate);
-    return binCount > 0 && costs.isLarge(binCount / GROUPING_FACTOR);
+    boolean hasSmallBins = sizes.estimateRowCount(aggregate.input()) <= binCount * GROUPING_FACTOR;
+    return binCount > 0 && costs.isLarge(hasSmallBins ? binCount : binCount / GROUPING_FACTOR);
   }
 
   static boolean isMergedByTree(PlanNode.Aggregate aggregate) {
