@@ -100,7 +100,7 @@ final class PartialResults {
   }
 
   /** Executes {@code plan} with {@code batches} in place of its node of class {@code source}. */
-  static Batch executeOver(
+  private static Batch executeOver(
       PlanNode plan,
       Class<? extends PlanNode> source,
       List<Batch> batches,

@@ -10,13 +10,10 @@ import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
-import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.HashRange;
-import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.engine.column.BufferMemory;
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.rewrite.ColumnPruner;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.ArrayList;
@@ -35,6 +32,9 @@ import java.util.stream.IntStream;
  */
 public record RangePlan(
     Fragment resultFragment, List<Integer> columnIndexes, byte[] ownerFragment) {
+  /** The input with merged columns in the plans of a {@link RangeMerger}; 0 has partition rows. */
+  static final int MERGED_INPUT_INDEX = 1;
+
   /** {@code owner} reads every output of {@code fragment} as its input 0. */
   public static RangePlan createPlan(Fragment fragment, Fragment owner) {
     PlanNode pruned = ColumnPruner.prunePlan(owner.plan());
@@ -89,33 +89,20 @@ public record RangePlan(
    * Returns the merged columns of the groups in {@code range}.
    *
    * @param results encoded results of the fragment, which may have rows of other ranges
-   * @param mergedParts encoded results of this method, for other results and the same range
+   * @param mergedParts results of {@link #mergePart}, for other results and the same range
    */
   public Batch mergeRange(
       HashRange range, List<byte[]> results, List<byte[]> mergedParts, ExecutionContext context) {
-    try (ExecutionLimits limits = new ExecutionLimits(context.cancellation(), context.memory())) {
-      limits.reserveBytes(
-          countDecodedBytes(results) / range.count() + countDecodedBytes(mergedParts));
-      List<DataType> resultTypes = Layouts.getTypes(resultFragment.plan().getOutputs());
-      List<Batch> parts = new ArrayList<>();
-      List<Batch> partitionRows = new ArrayList<>();
-      for (byte[] result : results) {
-        for (Batch rows :
-            SplitBatches.decodeRange(result, resultFragment.rangeKeyIndexes(), range)) {
-          if (rows.types().equals(resultTypes)) {
-            parts.add(rows.selectColumns(columnIndexes));
-          } else {
-            partitionRows.add(rows);
-          }
-        }
-      }
-      if (!partitionRows.isEmpty()) {
-        PlanNode plan =
-            Plans.selectOutputs(resultFragment.plan(), getMergedColumns(resultFragment.plan()));
-        parts.add(PartialResults.executeOver(plan, PlanNode.Input.class, partitionRows, context));
-      }
-      mergedParts.forEach(part -> parts.add(Batch.fromBytes(part)));
-      return parts.size() == 1 ? parts.getFirst() : mergeParts(parts, context);
+    try (RangeMerger merger = new RangeMerger(this, range, results, mergedParts, context)) {
+      return merger.collectGroups();
+    }
+  }
+
+  /** Like {@link #mergeRange}, but encodes the groups for a further merge. */
+  public byte[] mergePart(
+      HashRange range, List<byte[]> results, List<byte[]> mergedParts, ExecutionContext context) {
+    try (RangeMerger merger = new RangeMerger(this, range, results, mergedParts, context)) {
+      return merger.encodeGroups();
     }
   }
 
@@ -132,15 +119,25 @@ public record RangePlan(
     }
   }
 
-  private Batch mergeParts(List<Batch> parts, ExecutionContext context) {
+  PlanNode createMergedInput() {
+    return new PlanNode.Input(
+        MERGED_INPUT_INDEX, getMergedColumns(getMergePlan(resultFragment).input()));
+  }
+
+  /** Returns the plan that computes the merged columns from partition rows. */
+  PlanNode createPartitionRowPlan() {
+    return Plans.selectOutputs(resultFragment.plan(), getMergedColumns(resultFragment.plan()));
+  }
+
+  /** Returns the plan that merges both inputs. */
+  PlanNode createMergePlan() {
     PlanNode.Aggregate merge = getMergePlan(resultFragment);
+    PlanNode input = createMergedInput();
     List<Variable> outputs = getMergedColumns(merge);
-    PlanNode plan =
-        new PlanNode.Aggregate(
-            new PlanNode.Input(0, getMergedColumns(merge.input())),
-            merge.keys(),
-            merge.calls().stream().filter(call -> outputs.contains(call.output())).toList());
-    return PartialResults.executeOver(plan, PlanNode.Input.class, parts, context);
+    return new PlanNode.Aggregate(
+        new PlanNode.UnionAll(List.of(input, createPartitionRowPlan()), input.getOutputs()),
+        merge.keys(),
+        merge.calls().stream().filter(call -> outputs.contains(call.output())).toList());
   }
 
   private List<Variable> getMergedColumns(PlanNode plan) {
@@ -149,9 +146,5 @@ public record RangePlan(
 
   private static PlanNode.Aggregate getMergePlan(Fragment fragment) {
     return (PlanNode.Aggregate) requireNonNull(fragment.mergePlan(), "mergePlan is null");
-  }
-
-  private static long countDecodedBytes(List<byte[]> encodedBatches) {
-    return encodedBatches.stream().mapToLong(Batch::getDecodedByteCount).sum();
   }
 }

@@ -219,7 +219,8 @@ final class SharedState {
         compileInvariantPlan(plan), new RowAppender(Layouts.getTypes(plan.getOutputs()), limits));
   }
 
-  private Operator compileInvariantPlan(PlanNode plan) {
+  /** Returns a reusable operator for a plan that reads no partition. */
+  Operator compileInvariantPlan(PlanNode plan) {
     return createInvariantCompiler().compilePlan(plan);
   }
 

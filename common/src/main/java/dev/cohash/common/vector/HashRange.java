@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -23,6 +24,11 @@ public record HashRange(int index, int count) {
     return type.kind() != TypeKind.INTERVAL && type.kind() != TypeKind.ARRAY;
   }
 
+  /** Returns one of {@code subrangeCount} equal parts of this range. */
+  public HashRange getSubrange(int subrangeIndex, int subrangeCount) {
+    return new HashRange(index * subrangeCount + subrangeIndex, count * subrangeCount);
+  }
+
   /** Returns the rows for which the hash of the columns {@code keyIndexes} is in this range. */
   public Batch selectRows(Batch rows, List<Integer> keyIndexes) {
     int[] rangeIndexes = findIndexes(rows.selectColumns(keyIndexes), count);
@@ -30,6 +36,22 @@ public record HashRange(int index, int count) {
         IntStream.range(0, rows.rowCount())
             .filter(rowIndex -> rangeIndexes[rowIndex] == index)
             .toArray());
+  }
+
+  /** Like {@link #selectRows}, for each of {@code subrangeCount} subranges. */
+  List<Batch> divideRows(Batch rows, List<Integer> keyIndexes, int subrangeCount) {
+    int[] subrangeIndexes = findIndexes(rows.selectColumns(keyIndexes), count * subrangeCount);
+    int firstIndex = index * subrangeCount;
+    int[] selection =
+        IntStream.range(0, rows.rowCount())
+            .filter(rowIndex -> subrangeIndexes[rowIndex] / subrangeCount == index)
+            .toArray();
+    return new RowPartitioner(
+            Arrays.stream(selection)
+                .map(rowIndex -> subrangeIndexes[rowIndex] - firstIndex)
+                .toArray(),
+            subrangeCount)
+        .partitionRows(selection.length == rows.rowCount() ? rows : rows.selectRows(selection));
   }
 
   /** Returns, for each row of {@code keys}, the index of its range among {@code count}. */

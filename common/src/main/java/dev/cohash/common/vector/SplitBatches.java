@@ -6,14 +6,17 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
  * Encodes a large batch as one packed batch per {@link HashRange} of its keys, so that a range can
- * be read without decoding the others.
+ * be read without decoding the others. The pieces are {@code pieceCount} consecutive ranges of
+ * {@code rangeCount}, from {@code firstIndex} on.
  *
  * <pre>
- * split = -2:i32 decodedByteCount:i64 pieceCount:i32 offset:i32 per piece and one more, then the pieces
+ * split = -2:i32 decodedByteCount:i64 rangeCount:i32 firstIndex:i32 pieceCount:i32
+ *         offset:i32 per piece and one more, then the pieces
  * </pre>
  */
 public final class SplitBatches {
@@ -22,7 +25,10 @@ public final class SplitBatches {
 
   static final int SPLIT_BATCH = -2;
 
-  private static final int HEADER_BYTES = 16;
+  private static final int RANGE_COUNT_OFFSET = 12;
+  private static final int FIRST_INDEX_OFFSET = 16;
+  private static final int PIECE_COUNT_OFFSET = 20;
+  private static final int HEADER_BYTES = 24;
   private static final int PIECE_ROW_COUNT = 4096;
   private static final int MAX_PIECE_COUNT = 1024;
 
@@ -41,7 +47,13 @@ public final class SplitBatches {
 
   /** Returns the split form; {@code pieceCount} is a power of two. */
   public static byte[] splitRows(Batch rows, List<Integer> keyIndexes, int pieceCount) {
-    List<byte[]> pieces = encodePieces(rows, keyIndexes, pieceCount);
+    return joinPieces(new HashRange(0, 1), encodePieces(rows, keyIndexes, pieceCount));
+  }
+
+  /** Returns the split form of {@code pieces}, the encoded rows of each subrange of a range. */
+  public static byte[] joinPieces(HashRange range, List<byte[]> pieces) {
+    int pieceCount = pieces.size();
+    HashRange firstRange = range.getSubrange(0, pieceCount);
     int offset = HEADER_BYTES + Integer.BYTES * (pieceCount + 1);
     byte[] bytes =
         new byte
@@ -49,7 +61,7 @@ public final class SplitBatches {
                 offset + pieces.stream().mapToLong(piece -> piece.length).sum())];
     ByteBuffer output = wrapBytes(bytes);
     output.putInt(SPLIT_BATCH).putLong(pieces.stream().mapToLong(Batch::getDecodedByteCount).sum());
-    output.putInt(pieceCount).putInt(offset);
+    output.putInt(firstRange.count()).putInt(firstRange.index()).putInt(pieceCount).putInt(offset);
     for (byte[] piece : pieces) {
       offset += piece.length;
       output.putInt(offset);
@@ -74,21 +86,42 @@ public final class SplitBatches {
 
   /** Returns the rows in {@code range} of a result of {@link #encodeRows}, in either form. */
   public static List<Batch> decodeRange(byte[] bytes, List<Integer> keyIndexes, HashRange range) {
-    if (!isSplit(bytes)) {
-      return List.of(range.selectRows(Batch.fromBytes(bytes), keyIndexes));
-    }
-    int pieceCount = wrapBytes(bytes).getInt(HEADER_BYTES - Integer.BYTES);
-    int firstIndex = range.index() * pieceCount / range.count();
-    return pieceCount < range.count()
-        ? List.of(range.selectRows(decodePiece(bytes, firstIndex), keyIndexes))
-        : IntStream.range(firstIndex, firstIndex + pieceCount / range.count())
-            .mapToObj(index -> decodePiece(bytes, index))
-            .toList();
+    List<Batch> pieces = getPieces(bytes, range).stream().map(Batch::fromBytes).toList();
+    return getRangeCount(bytes) < range.count()
+        ? List.of(range.selectRows(pieces.getFirst(), keyIndexes))
+        : pieces;
   }
 
-  private static Batch decodePiece(byte[] bytes, int pieceIndex) {
-    ByteBuffer offsets = wrapBytes(bytes).position(HEADER_BYTES + Integer.BYTES * pieceIndex);
-    return Batch.fromBytes(Arrays.copyOfRange(bytes, offsets.getInt(), offsets.getInt()));
+  /** Returns the number of ranges of which each piece is one; 1 unless {@code bytes} is split. */
+  static int getRangeCount(byte[] bytes) {
+    return isSplit(bytes) ? wrapBytes(bytes).getInt(RANGE_COUNT_OFFSET) : 1;
+  }
+
+  /** Returns about the decoded size of the rows in {@code range}, if their hashes are uniform. */
+  static long estimateDecodedBytes(byte[] bytes, HashRange range) {
+    int pieceCount = isSplit(bytes) ? wrapBytes(bytes).getInt(PIECE_COUNT_OFFSET) : 1;
+    return Batch.getDecodedByteCount(bytes) * (getRangeCount(bytes) / pieceCount) / range.count();
+  }
+
+  /** Returns the encoded batches that overlap {@code range}, in either form. */
+  static List<byte[]> getPieces(byte[] bytes, HashRange range) {
+    if (!isSplit(bytes)) {
+      return List.of(bytes);
+    }
+    ByteBuffer input = wrapBytes(bytes);
+    int rangeCount = getRangeCount(bytes);
+    int start =
+        (int) ((long) range.index() * rangeCount / range.count())
+            - input.getInt(FIRST_INDEX_OFFSET);
+    int count = Math.max(1, rangeCount / range.count());
+    Objects.checkFromIndexSize(start, count, input.getInt(PIECE_COUNT_OFFSET));
+    return IntStream.range(start, start + count)
+        .map(index -> HEADER_BYTES + Integer.BYTES * index)
+        .mapToObj(
+            position ->
+                Arrays.copyOfRange(
+                    bytes, input.getInt(position), input.getInt(position + Integer.BYTES)))
+        .toList();
   }
 
   private static ByteBuffer wrapBytes(byte[] bytes) {

@@ -199,16 +199,20 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
               ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
           OutOfMemoryHandler.runSharedUpdate(worker::startUnit);
           RangePlan plan = RangePlan.fromBytes(merge.plan());
-          Batch merged =
-              plan.mergeRange(merge.range(), merge.results(), merge.mergedParts(), context);
           Replica replicated = merge.replicated();
-          Batch rows =
-              replicated == null
-                  ? merged
-                  : store.readSnapshots(
-                      () -> plan.finishRange(merged, getSnapshot(replicated), context));
+          byte[] rows;
+          if (replicated == null) {
+            rows = plan.mergePart(merge.range(), merge.results(), merge.mergedParts(), context);
+          } else {
+            Batch merged =
+                plan.mergeRange(merge.range(), merge.results(), merge.mergedParts(), context);
+            rows =
+                store
+                    .readSnapshots(() -> plan.finishRange(merged, getSnapshot(replicated), context))
+                    .toPackedBytes();
+          }
           OutOfMemoryHandler.runSharedUpdate(worker::finishStep).join();
-          return rows.toPackedBytes();
+          return rows;
         },
         workers);
   }

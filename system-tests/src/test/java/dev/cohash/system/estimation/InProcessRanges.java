@@ -69,8 +69,7 @@ record InProcessRanges(
     List<Batch> ranges = new ArrayList<>();
     for (int index = 0; index < rangeCount; index += sampleDivisor) {
       HashRange range = new HashRange(index, rangeCount);
-      byte[] part =
-          plan.mergeRange(range, results.subList(0, 1), List.of(), context).toPackedBytes();
+      byte[] part = plan.mergePart(range, results.subList(0, 1), List.of(), context);
       Batch merged =
           plan.mergeRange(range, results.subList(1, results.size()), List.of(part), context);
       ranges.add(Batch.fromBytes(plan.finishRange(merged, replicated, context).toPackedBytes()));
