@@ -54,6 +54,9 @@ final class BatchCodec {
   /** Four times the largest message, since a merge may still shrink a result before it is sent. */
   private static final int MAX_PACKED_BYTES = 256 << 20;
 
+  /** Sizes the first buffer of a packed batch. */
+  private static final long EXPECTED_VALUE_BYTES = 2;
+
   private ByteBuffer buffer;
   private boolean isPacked;
 
@@ -91,7 +94,8 @@ final class BatchCodec {
 
   private static byte[] writePackedBatch(Batch batch) {
     int rowCount = batch.rowCount();
-    BatchCodec codec = new BatchCodec(ByteBuffer.allocate(20));
+    long expectedBytes = (long) batch.columns().size() * (64 + EXPECTED_VALUE_BYTES * rowCount);
+    BatchCodec codec = new BatchCodec(ByteBuffer.allocate(Math.clamp(expectedBytes, 20, 1 << 20)));
     codec.isPacked = true;
     codec.buffer.putInt(PACKED_BATCH).putLong(0).putInt(rowCount).putInt(batch.columns().size());
     long decodedByteCount = 0;
@@ -100,8 +104,8 @@ final class BatchCodec {
       Vector vector = batch.columns().get(columnIndex);
       codec.writeType(type);
       int start = codec.buffer.position();
-      codec.reserveBytes(PackedVectors.getMaxByteCount(vector, rowCount)).put(PACKED_VECTOR);
-      if (PackedVectors.writeVector(vector, rowCount, codec.buffer)) {
+      codec.reserveBytes(1).put(PACKED_VECTOR);
+      if (PackedVectors.writeVector(vector, rowCount, codec::reserveBytes)) {
         decodedByteCount += countDecodedBytes(vector, rowCount);
       } else {
         codec.buffer.position(start);

@@ -30,23 +30,14 @@ final class PackedVectors {
 
   private PackedVectors() {}
 
-  /** Returns an upper bound on the encoded size of a vector. */
-  static long getMaxByteCount(Vector vector, int rowCount) {
-    int dictionaryBytes =
-        vector instanceof TextVector text
-            ? Math.min(MAX_ENTRY_COUNT, rowCount) * Integer.BYTES
-                + Math.min(MAX_DICTIONARY_BYTES, text.dictionary().getBytes().length)
-            : 0;
-    return 32L + dictionaryBytes + 2 * PackedLongs.getMaxByteCount(rowCount);
-  }
-
   /** Returns false, and writes nothing, for objects and for text with many distinct values. */
-  static boolean writeVector(Vector vector, int rowCount, ByteBuffer output) {
+  static boolean writeVector(Vector vector, int rowCount, GrowingBuffer output) {
     long[] values =
         switch (vector) {
           case LongVector longs -> {
-            output.put(LONG).putLong(longs.min()).putLong(longs.max());
-            yield Arrays.copyOf(longs.values(), rowCount);
+            output.reserveBytes(17).put(LONG).putLong(longs.min()).putLong(longs.max());
+            // The removal of NULL rows overwrites the values.
+            yield longs.nulls() == null ? longs.values() : Arrays.copyOf(longs.values(), rowCount);
           }
           case DoubleVector doubles -> mapDoubles(doubles, rowCount, output);
           case TextVector text -> mapText(text, rowCount, output);
@@ -56,7 +47,7 @@ final class PackedVectors {
       return false;
     }
     boolean[] nulls = vector.nulls();
-    output.put((byte) (nulls == null ? 0 : 1));
+    output.reserveBytes(1).put((byte) (nulls == null ? 0 : 1));
     int valueCount = rowCount;
     if (nulls != null) {
       long[] nullFlags = new long[rowCount];
@@ -102,7 +93,7 @@ final class PackedVectors {
     };
   }
 
-  private static long[] mapDoubles(DoubleVector vector, int rowCount, ByteBuffer output) {
+  private static long[] mapDoubles(DoubleVector vector, int rowCount, GrowingBuffer output) {
     double[] doubles = vector.values();
     long[] values = new long[rowCount];
     for (double divisor : DIVISORS) {
@@ -115,16 +106,16 @@ final class PackedVectors {
         }
       }
       if (rowIndex == rowCount) {
-        output.put(DOUBLE).putDouble(divisor);
+        output.reserveBytes(9).put(DOUBLE).putDouble(divisor);
         return values;
       }
     }
-    output.put(DOUBLE).putDouble(0);
+    output.reserveBytes(9).put(DOUBLE).putDouble(0);
     Arrays.setAll(values, rowIndex -> Double.doubleToRawLongBits(doubles[rowIndex]));
     return values;
   }
 
-  private static long @Nullable [] mapText(TextVector text, int rowCount, ByteBuffer output) {
+  private static long @Nullable [] mapText(TextVector text, int rowCount, GrowingBuffer output) {
     TextDictionary dictionary = text.dictionary();
     TextInterner interner = new TextInterner(ArrayAllocator.UNACCOUNTED);
     long[] values = new long[rowCount];
@@ -152,11 +143,14 @@ final class PackedVectors {
     if (entries.getEntryCount() == 0) {
       return null;
     }
-    output.put(TEXT).putInt(entries.getEntryCount()).putInt(0);
+    ByteBuffer buffer =
+        output.reserveBytes(
+            9L + (long) Integer.BYTES * entries.getEntryCount() + interner.getByteCount());
+    buffer.put(TEXT).putInt(entries.getEntryCount()).putInt(0);
     for (int code = 0; code < entries.getEntryCount(); code++) {
-      output.putInt(entries.getEnd(code));
+      buffer.putInt(entries.getEnd(code));
     }
-    output.put(entries.getBytes(), 0, interner.getByteCount());
+    buffer.put(entries.getBytes(), 0, interner.getByteCount());
     return values;
   }
 
