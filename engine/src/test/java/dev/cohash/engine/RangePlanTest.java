@@ -158,8 +158,7 @@ class RangePlanTest {
             List.of());
     Expression remainder =
         createCast(
-            createArithmetic(ScalarFunction.MODULO, AMOUNT, createBigint(1000)),
-            DataType.DOUBLE);
+            createArithmetic(ScalarFunction.MODULO, AMOUNT, createBigint(1000)), DataType.DOUBLE);
     Assignment square =
         new Assignment(SQUARE, createArithmetic(ScalarFunction.MULTIPLY, remainder, remainder));
     PlanNode plan =

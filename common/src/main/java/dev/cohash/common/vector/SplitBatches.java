@@ -30,7 +30,9 @@ public final class SplitBatches {
   private static final int PIECE_COUNT_OFFSET = 20;
   private static final int HEADER_BYTES = 24;
   private static final int PIECE_ROW_COUNT = 4096;
-  private static final int MAX_PIECE_COUNT = 1024;
+
+  /** The largest range count of a merge. Each range decodes and hashes all of a larger piece. */
+  private static final int MAX_PIECE_COUNT = 4096;
 
   private SplitBatches() {}
 

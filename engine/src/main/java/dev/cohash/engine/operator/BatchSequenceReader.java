@@ -36,7 +36,8 @@ public final class BatchSequenceReader implements ChunkReader {
       }
       batch = batches.next();
       if (chunks == null) {
-        chunks = new BatchOperator(batch.types(), () -> BatchOperator.Rows.wrapBatch(batch), limits);
+        chunks =
+            new BatchOperator(batch.types(), () -> BatchOperator.Rows.wrapBatch(batch), limits);
       }
       chunks.openCursor();
     }
