@@ -4,14 +4,15 @@
 Distinct counts were 17% of the pricing mix's CPU with split keys, and percentiles 6%. Each *value set* repeated every row and looked its group up again, also where its value was NULL.
 Twenty filtered distinct counts gave each of 21 copies of a row 21 keys. The median by product failed for its size before it was tried with an exchange.
 
-A model did this work. [windows.md](windows.md#method) has the method: figures are the nodes' CPU ns per line, be76e4d8 first.
+A model did this work. [windows.md](windows.md#method) has the method: figures are the nodes' CPU ns per line. "Before" is be76e4d8, except in rows that were
+not alternated, where it is the preceding build, and each figure comes from one to three executions.
 
 ## Options
 
 | Option | Assessment |
 |---|---|
 | New aggregate functions whose state is a set | Estimation, range merges and samples all read the rows of the sets. Not built. |
-| A table of (group, word) for the count of customers | The existing bitmap took 3% of `two_distinct_counts`; fetching and testing a nullable key for each line took 30%. Not built. |
+| A table of (group, word) for the count of customers | The existing bitmap took 3% of `two_distinct_counts`; fetching and testing a nullable key for each line took about 27%. Not built. |
 | One operator for the existing plan, with dense arrays in front of a hash table | Chosen. `ValueSetAggregation` returns the same rows as the general operator, which is its test's reference. |
 | Percentiles in one round, by exact counts | The second round costs 3.3 ns. Each unit would send about 7 times the rows, at over 100 ns each, so it pays only once units merge in place. Estimated, not built. |
 
