@@ -54,8 +54,26 @@ The builds ran one after the other, and the new one has other changes too.
 
 The processes were still compiling, so these show no gain and possibly a cost of a fifth.
 
+### Thresholds of the queue
+Three commits removed four thresholds: a second maximum age, the expiry of an overload, the event loop's delay, and a second limit on the latency of first waves.
+A fourth change gave every first wave its margin, instead of reading exactly 1% from one node in a backlog. With all four, `WaveSimulationTest`, `OverloadTest` and `AdmissionFaultTest` pass.
+
+The table has the queries without an answer in time, in five bursts of 300 on a new cluster: 4 nodes, 800 partitions, 2 million rows and three query shapes, on 3 cores that other work shared (load average 100 to 160 on 32 cores). The builds alternated.
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 66, 0, 0, 0, 0 | 115, 0, 0, 0, 0 | 70, 87, 0, 0, 0 |
+| Without the four thresholds | 98, 164, 110, 0, 0 | 38, 0, 0, 0, 0 | 44, 10, 0, 0, 0 |
+| Also always with the margin (rejected) | 267, 119, 229, 142, 0 | 129, 5, 16, 0, 0 | 84, 0, 0, 0, 0 |
+
+The noise exceeds the difference between the first two rows. The margin was worse than the second row in every run, so first waves must get cheaper before that mode can go. The simulation did not show this.
+
+`dispatch` and `execution` had 180 named numeric constants, and have 183: these commits and one duplicate removed 5, writes and retries brought 5 from other modules, and round profiles added 3.
+The main code has not shrunk either, since staging ids and returned rows needed messages of their own.
+
 ## What failed
 - `LiveHeapTest` found 232 MB uncharged beside six writes. A task kept its half-decoded fragment, as queries always had, and its encoded one filled the pool that is reserved for short queries.
+- A replica that had refused a partition was never asked again in that round, so a write could wait for a hanging disk until its deadline. A query's round is too short to notice.
 - The first retry never counted as concurrent if it failed before the scheduler's next pass. `RetriesTest` found that.
 
 ## What is left
@@ -71,6 +89,7 @@ The processes were still compiling, so these show no gain and possibly a cost of
   One window that starts small and follows the latency of first waves should replace the first three.
 - One admission rule: `AdmissionRule`, `PlanningQueue` and `ClientMemory` still precede the queue, and `CoreThrottle` follows it. Make planning the first state of `ScheduledQuery`.
 - `TreeDispatch` still asks the scheduler `isSaturated` and `isDelayedByLoad`. Final reports and `late while running` are in `QueryRounds.Round` and `AttemptGroup.getOverrunning`, and must not change.
+- `DispatchSimulationTest` fails in seed 883 of `-Dcohash.simulation.seedCount=600`, as it does in 0.5.0: a partition with a healthy replica is late.
 
 ### The result cache
 - `QueryRunner.runWaves` is the one place where a planned query becomes a `ScheduledQuery`. Coalesce there: a follower waits for the leader's exact result until its own first wave is due.
