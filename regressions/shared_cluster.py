@@ -4,6 +4,7 @@ It prints the cluster's directory. For each line of standard input it drops what
 directory again. It exits instead if the cluster then differs from a new one.
 """
 
+import signal
 import sys
 import time
 from typing import Any
@@ -13,6 +14,8 @@ from harness import Cluster, is_running, start_cluster
 from psycopg import sql
 
 RESET_TIMEOUT_SECONDS = 10
+# SIGALRM then ends this process, so that a server that hangs in a reset cannot block the run.
+HANG_TIMEOUT_SECONDS = 180
 STATE_QUERIES = (
     "SELECT oid, nspname, nspowner, nspacl::text, obj_description(oid, 'pg_namespace') FROM pg_namespace",
     "SELECT oid, relname FROM pg_class",
@@ -72,11 +75,13 @@ def main() -> None:
         initial_state = read_state(cluster)
         print(cluster.directory, flush=True)
         for _ in sys.stdin:
+            signal.alarm(HANG_TIMEOUT_SECONDS)
             drop_objects(cluster)
             if changed_queries := wait_for_state(cluster, initial_state):
                 sys.exit(f"after the reset, these queries have other results than at the start: {changed_queries}")
             if not all(map(is_running, cluster.list_processes())):
                 sys.exit("a process has exited")
+            signal.alarm(0)
             print(cluster.directory, flush=True)
 
 
