@@ -2,11 +2,7 @@ package dev.cohash.common.vector;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cohash.common.memory.ArrayAllocator;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -21,12 +17,6 @@ import java.util.Arrays;
 final class PackedLongs {
   private static final int MIN_MEAN_RUN_LENGTH = 16;
   private static final int PACKED_HEADER_BYTES = Long.BYTES + 2;
-
-  /** A value of up to this many bits is within the 8 bytes from its first byte on. */
-  private static final int MAX_SINGLE_LOAD_WIDTH = 57;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private PackedLongs() {}
 
@@ -63,7 +53,7 @@ final class PackedLongs {
     return lastOffset < 0 ? count : start + lastOffset + 1;
   }
 
-  /** Reads {@code count} values into the start of {@code values}. {@code input} wraps an array. */
+  /** Reads {@code count} values into the start of {@code values}. */
   static void readValues(ByteBuffer input, long[] values, int count) {
     int runCount = input.getInt();
     if (runCount == 0) {
@@ -93,15 +83,7 @@ final class PackedLongs {
     }
     int shift = Long.numberOfTrailingZeros(usedBits) % Long.SIZE;
     int width = Long.SIZE - Long.numberOfLeadingZeros(usedBits >>> shift);
-    int byteCount = countBytes(count, width);
-    ByteBuffer buffer = output.reserveBytes((long) PACKED_HEADER_BYTES + byteCount);
-    buffer.putLong(min).put((byte) shift).put((byte) width);
-    if (width == 0) {
-      return;
-    }
-    byte[] bytes = buffer.array();
-    int start = buffer.arrayOffset() + buffer.position();
-    buffer.position(buffer.position() + byteCount);
+    long[] words = createWords(count, width);
     long word = 0;
     long bitIndex = 0;
     // Two narrow values are appended as one.
@@ -112,15 +94,18 @@ final class PackedLongs {
         offset |= (values[index + 1] - min) >>> shift << width;
       }
       word |= offset << bitIndex;
-      LONGS.set(bytes, start + (int) (bitIndex >>> 6) * Long.BYTES, word);
+      words[(int) (bitIndex >>> 6)] = word;
       long keptBits = ((bitIndex & 63) + (long) step * width - Long.SIZE) >> 63;
       // Two shifts, because a shift by 64 is a shift by 0.
       word = (word & keptBits) | offset >>> 1 >>> ~bitIndex;
       bitIndex += (long) step * width;
     }
-    if (bitIndex >>> 6 < byteCount / Long.BYTES) {
-      LONGS.set(bytes, start + byteCount - Long.BYTES, word);
-    }
+    words[(int) (bitIndex >>> 6)] = word;
+    int wordCount = countWords(count, width);
+    ByteBuffer buffer = output.reserveBytes(PACKED_HEADER_BYTES + (long) wordCount * Long.BYTES);
+    buffer.putLong(min).put((byte) shift).put((byte) width);
+    buffer.asLongBuffer().put(words, 0, wordCount);
+    buffer.position(buffer.position() + wordCount * Long.BYTES);
   }
 
   private static void unpackValues(ByteBuffer input, long[] values, int count) {
@@ -128,36 +113,24 @@ final class PackedLongs {
     int shift = input.get();
     int width = input.get();
     checkArgument(width >= 0 && width <= Long.SIZE, "the bit width is %s", width);
-    byte[] bytes = input.array();
-    int start = input.arrayOffset() + input.position();
-    int byteCount = countBytes(count, width);
-    input.position(input.position() + byteCount);
-    if (width == 0) {
-      Arrays.fill(values, 0, count, min);
-      return;
-    }
-    long mask = -1L >>> -width;
-    int singleLoadCount =
-        width > MAX_SINGLE_LOAD_WIDTH
-            ? 0
-            : Math.clamp((byteCount - Long.BYTES) * 8L / width, 0, count);
-    for (int index = 0; index < singleLoadCount; index++) {
+    long[] words = createWords(count, width);
+    input.asLongBuffer().get(words, 0, countWords(count, width));
+    input.position(input.position() + countWords(count, width) * Long.BYTES);
+    long mask = width == 0 ? 0 : -1L >>> -width;
+    for (int index = 0; index < count; index++) {
       long bitIndex = (long) index * width;
-      long offset = (long) LONGS.get(bytes, start + (int) (bitIndex >>> 3)) >>> (bitIndex & 7);
-      values[index] = min + ((offset & mask) << shift);
-    }
-    int lastPosition = start + byteCount - Long.BYTES;
-    for (int index = singleLoadCount; index < count; index++) {
-      long bitIndex = (long) index * width;
-      int position = start + (int) (bitIndex >>> 6) * Long.BYTES;
-      long nextWord = (long) LONGS.get(bytes, Math.min(position + Long.BYTES, lastPosition));
-      long offset = ((long) LONGS.get(bytes, position) >>> bitIndex) | (nextWord << 1 << ~bitIndex);
+      int wordIndex = (int) (bitIndex >>> 6);
+      long offset = (words[wordIndex] >>> bitIndex) | (words[wordIndex + 1] << 1 << ~bitIndex);
       values[index] = min + ((offset & mask) << shift);
     }
   }
 
-  /** Returns the size of the whole words that hold {@code count} values. */
-  private static int countBytes(int count, int width) {
-    return ArrayAllocator.checkLength(Math.ceilDiv((long) count * width, Long.SIZE) * Long.BYTES);
+  /** Adds padding, so that every value can be accessed as two words. */
+  private static long[] createWords(int count, int width) {
+    return new long[countWords(count, width) + 2];
+  }
+
+  private static int countWords(int count, int width) {
+    return (int) Math.ceilDiv((long) count * width, Long.SIZE);
   }
 }
