@@ -30,6 +30,9 @@ import java.util.stream.Stream;
  * hash table fits the cache, and all subranges reuse it. See journal/large-groupings.md.
  */
 final class RangeMerger implements AutoCloseable {
+  /** Each subrange builds new dictionaries, which costs more than cache misses if it is small. */
+  private static final long MIN_TEXT_SUBRANGE_BYTES = 512 << 10;
+
   private final RangePlan plan;
   private final HashRange range;
   private final SharedState shared;
@@ -65,9 +68,12 @@ final class RangeMerger implements AutoCloseable {
     limits = shared.getLimits();
     resultTypes = Layouts.getTypes(plan.resultFragment().plan().getOutputs());
     mergedTypes = Layouts.getTypes(plan.createMergedInput().getOutputs());
+    boolean hasText = mergedTypes.stream().anyMatch(type -> type.kind().isText());
     subrangeCount =
         SubrangeReader.chooseSubrangeCount(
-            Stream.concat(results.stream(), mergedParts.stream()).toList(), range);
+            Stream.concat(results.stream(), mergedParts.stream()).toList(),
+            range,
+            hasText ? MIN_TEXT_SUBRANGE_BYTES : 1);
     resultReaders = results.stream().map(this::createReader).toList();
     partReaders = mergedParts.stream().map(this::createReader).toList();
     partitionRowReader = new BatchSequenceReader(limits);

@@ -40,15 +40,28 @@ class RangePlanTest {
   private static final ExecutionContext CONTEXT =
       ExecutionContext.createSerial(() -> false, Long.MAX_VALUE);
   private static final Variable ID = new Variable(0, "id", DataType.BIGINT);
-  private static final Variable LABEL = new Variable(1, "label", DataType.TEXT);
   private static final Variable AMOUNT = new Variable(2, "amount", DataType.BIGINT);
   private static final Variable SQUARE = new Variable(3, "square", DataType.DOUBLE);
   private static final Variable TOTAL = new Variable(4, "total", DataType.createNumeric(38, 0));
   private static final Variable MOMENT = new Variable(5, "moment", DataType.DOUBLE);
-  private static final Variable LEAST = new Variable(6, "least", DataType.TEXT);
-  private static final List<Variable> KEYS = List.of(ID, LABEL);
-  private static final List<Variable> PARTITION_COLUMNS = List.of(ID, LABEL, AMOUNT);
-  private static final List<Variable> RESULT_COLUMNS = List.of(ID, LABEL, TOTAL, MOMENT, LEAST);
+
+  /** The variables of the plans, whose second key is the label. */
+  private record Schema(Variable label, Variable least) {
+    static final Schema INTEGER_LABELS = new Schema(DataType.BIGINT);
+    static final Schema TEXT_LABELS = new Schema(DataType.TEXT);
+
+    Schema(DataType labelType) {
+      this(new Variable(1, "label", labelType), new Variable(6, "least", labelType));
+    }
+
+    List<Variable> listPartitionColumns() {
+      return List.of(ID, label, AMOUNT);
+    }
+
+    List<Variable> listResultColumns() {
+      return List.of(ID, label, TOTAL, MOMENT, least);
+    }
+  }
 
   static IntStream listSeeds() {
     return IntStream.range(0, 40);
@@ -60,8 +73,9 @@ class RangePlanTest {
     Random random = new Random(seed);
     // The label alone has so few values that most pieces are empty, and others exceed a chunk.
     List<Integer> keyIndexes = List.of(List.of(0), List.of(1), List.of(0, 1)).get(seed % 3);
-    Fragment fragment = createFragment(keyIndexes);
-    RandomRows source = new RandomRows(random);
+    Schema schema = seed % 2 == 0 ? Schema.INTEGER_LABELS : Schema.TEXT_LABELS;
+    Fragment fragment = createFragment(schema, keyIndexes);
+    RandomRows source = new RandomRows(schema, random);
     List<Batch> results = new ArrayList<>();
     List<byte[]> encodedResults = new ArrayList<>();
     for (int count = random.nextInt(1, 6); count > 0; count--) {
@@ -74,8 +88,7 @@ class RangePlanTest {
               ? result.toPackedBytes()
               : SplitBatches.splitRows(result, keyIndexes, 1 << random.nextInt(7)));
     }
-    RangePlan plan =
-        createPlan(fragment, random.nextBoolean() ? RESULT_COLUMNS : List.of(ID, LABEL, TOTAL));
+    RangePlan plan = createPlan(fragment, random.nextBoolean() ? 5 : 3);
 
     Multiset<List<@Nullable Object>> actual = HashMultiset.create();
     int rangeCount = 1 << random.nextInt(4);
@@ -106,7 +119,7 @@ class RangePlanTest {
 
   @Test
   void chargesOneSubrangeAndTheEncodedResult() {
-    RangePlan plan = createPlan(createFragment(List.of(0)), List.of(ID, LABEL, TOTAL));
+    RangePlan plan = createPlan(createFragment(Schema.INTEGER_LABELS, List.of(0)), 3);
     Batch rows = createSequence(200_000);
     HashRange range = new HashRange(0, 1);
     ExecutionContext context = ExecutionContext.createSerial(() -> false, 4 << 20);
@@ -125,7 +138,7 @@ class RangePlanTest {
 
   @Test
   void cancelsBetweenSubranges() {
-    RangePlan plan = createPlan(createFragment(List.of(0)), RESULT_COLUMNS);
+    RangePlan plan = createPlan(createFragment(Schema.INTEGER_LABELS, List.of(0)), 5);
     List<byte[]> results = List.of(SplitBatches.splitRows(createSequence(1000), List.of(0), 64));
     AtomicInteger pollCount = new AtomicInteger();
     ExecutionContext context =
@@ -138,22 +151,25 @@ class RangePlanTest {
 
   private static Batch createSequence(int rowCount) {
     return Batch.fromRows(
-        Layouts.getTypes(PARTITION_COLUMNS),
-        LongStream.range(0, rowCount).mapToObj(id -> List.of(id, "a", 1L)).toList());
+        Layouts.getTypes(Schema.INTEGER_LABELS.listPartitionColumns()),
+        LongStream.range(0, rowCount).mapToObj(id -> List.of(id, 1L, 1L)).toList());
   }
 
-  private static RangePlan createPlan(Fragment fragment, List<Variable> readColumns) {
-    PlanNode owner = Plans.selectOutputs(new PlanNode.Input(0, RESULT_COLUMNS), readColumns);
+  private static RangePlan createPlan(Fragment fragment, int readColumnCount) {
+    List<Variable> columns = fragment.plan().getOutputs();
+    PlanNode owner =
+        Plans.selectOutputs(new PlanNode.Input(0, columns), columns.subList(0, readColumnCount));
     return RangePlan.createPlan(fragment, new Fragment(owner, null, List.of(), List.of()));
   }
 
   /** The moment is that of the amount's remainder, so that its sum is exact in any order. */
-  private static Fragment createFragment(List<Integer> rangeKeyIndexes) {
+  private static Fragment createFragment(Schema schema, List<Integer> rangeKeyIndexes) {
+    List<Variable> keys = List.of(ID, schema.label());
     PlanNode partitionRows =
         new PlanNode.ForEachPartition(
             new PlanNode.Aggregate(
-                new PlanNode.Input(0, PARTITION_COLUMNS),
-                KEYS,
+                new PlanNode.Input(0, schema.listPartitionColumns()),
+                keys,
                 List.of(createCall(AMOUNT, AggregateFunction.SUM, AMOUNT))),
             List.of());
     Expression remainder =
@@ -164,31 +180,33 @@ class RangePlanTest {
     PlanNode plan =
         new PlanNode.Aggregate(
             Plans.appendAssignments(partitionRows, List.of(square)),
-            KEYS,
+            keys,
             List.of(
                 createCall(TOTAL, AggregateFunction.SUM, AMOUNT),
                 createCall(MOMENT, AggregateFunction.SUM, SQUARE),
-                createCall(LEAST, AggregateFunction.MIN, LABEL)));
+                createCall(schema.least(), AggregateFunction.MIN, schema.label())));
     PlanNode mergePlan =
         new PlanNode.Aggregate(
-            new PlanNode.Input(0, RESULT_COLUMNS),
-            KEYS,
+            new PlanNode.Input(0, schema.listResultColumns()),
+            keys,
             List.of(
                 createCall(TOTAL, AggregateFunction.SUM, TOTAL),
                 createCall(MOMENT, AggregateFunction.SUM, MOMENT),
-                createCall(LEAST, AggregateFunction.MIN, LEAST)));
+                createCall(schema.least(), AggregateFunction.MIN, schema.least())));
     return new Fragment(plan, mergePlan, List.of(), List.of(), 1, rangeKeyIndexes);
   }
 
   /** Partition rows with skewed, dense or sparse keys, NULLs, and sums that exceed 64 bits. */
   private static final class RandomRows {
+    private final Schema schema;
     private final Random random;
     private final long idStride;
     private final int idCount;
     private final int labelCount;
     private final long maxAmount;
 
-    RandomRows(Random random) {
+    RandomRows(Schema schema, Random random) {
+      this.schema = schema;
       this.random = random;
       idStride = random.nextBoolean() ? 1 : random.nextLong();
       idCount = 1 << random.nextInt(4, 18);
@@ -202,10 +220,16 @@ class RangePlanTest {
         rows.add(
             Arrays.asList(
                 drawNull(idStride * random.nextInt(1 + random.nextInt(idCount))),
-                drawNull("label " + random.nextInt(labelCount)),
+                drawNull(drawLabel()),
                 drawNull(random.nextLong(-maxAmount / 4, maxAmount))));
       }
-      return Batch.fromRows(Layouts.getTypes(PARTITION_COLUMNS), rows);
+      return Batch.fromRows(Layouts.getTypes(schema.listPartitionColumns()), rows);
+    }
+
+    /** Text is long, so that a range has several subranges. */
+    private Object drawLabel() {
+      long label = random.nextInt(labelCount);
+      return schema.label().type().kind().isText() ? "label ".repeat(40) + label : (Object) label;
     }
 
     private @Nullable Object drawNull(Object value) {

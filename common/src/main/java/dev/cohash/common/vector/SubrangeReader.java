@@ -1,6 +1,8 @@
 package dev.cohash.common.vector;
 
+import com.google.common.math.IntMath;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.LongConsumer;
 
 /**
@@ -35,20 +37,25 @@ public final class SubrangeReader {
     subrangesPerPiece = subrangeCount / countPieces(bytes, range);
   }
 
-  /** Returns the largest subrange count at which no large one of {@code inputs} is divided. */
-  public static int chooseSubrangeCount(List<byte[]> inputs, HashRange range) {
-    long maxByteCount =
+  /**
+   * Returns the largest subrange count at which no large one of {@code inputs} is divided, and a
+   * subrange of all inputs has about {@code minByteCount} decoded bytes or more.
+   */
+  public static int chooseSubrangeCount(List<byte[]> inputs, HashRange range, long minByteCount) {
+    LongSummaryStatistics sizes =
         inputs.stream()
             .mapToLong(input -> SplitBatches.estimateDecodedBytes(input, range))
-            .max()
-            .orElse(0);
-    return inputs.stream()
-        .filter(
-            input ->
-                SplitBatches.estimateDecodedBytes(input, range) * MAX_SIZE_RATIO >= maxByteCount)
-        .mapToInt(input -> countPieces(input, range))
-        .min()
-        .orElse(1);
+            .summaryStatistics();
+    int pieceCount =
+        inputs.stream()
+            .filter(
+                input ->
+                    SplitBatches.estimateDecodedBytes(input, range) * MAX_SIZE_RATIO
+                        >= sizes.getMax())
+            .mapToInt(input -> countPieces(input, range))
+            .min()
+            .orElse(1);
+    return IntMath.floorPowerOfTwo(Math.clamp(sizes.getSum() / minByteCount, 1, pieceCount));
   }
 
   /** Returns the rows of a subrange. Each index must be read once, in ascending order. */
