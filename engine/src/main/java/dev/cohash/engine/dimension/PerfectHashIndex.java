@@ -72,12 +72,20 @@ final class PerfectHashIndex implements KeyIndex {
         : null;
   }
 
+  /** The pilots are loaded in a short loop of their own, in which more cache misses overlap. */
   private void computeSlots(long[] hashes, int rowCount, int[] slots) {
+    int bucketCount = pilots.length;
     for (int row = 0; row < rowCount; row++) {
-      int bucket = reduceHash(hashes[row], pilots.length);
+      slots[row] = reduceHash(hashes[row], bucketCount);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      slots[row] = pilots[slots[row]];
+    }
+    int partCount = bucketCount / BUCKETS_PER_PART;
+    for (int row = 0; row < rowCount; row++) {
       slots[row] =
-          bucket / BUCKETS_PER_PART * slotsPerPart
-              + computeSlotInPart(hashes[row], pilots[bucket], slotsPerPart);
+          reduceHash(hashes[row], partCount) * slotsPerPart
+              + computeSlotInPart(hashes[row], slots[row], slotsPerPart);
     }
   }
 }
