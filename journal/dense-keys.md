@@ -52,7 +52,9 @@ The three builds ran alternately, and each figure is the median of three executi
 | One department by product and month | 29 | 37 | 16 |
 
 In seven more executions, the last query took 32 and 34 in the first two columns. The join to 5 million text keys takes 0.11 s and is exact; its first execution takes 2.0 s.
-TPC-H at scale factor 1.5 is unchanged (0.99), and so is the pricing mix, whose 100,000 products are dense.
+With 20 million keys it takes 0.14 s, after two executions that missed the deadline while they built the index.
+With `-XX:UseAVX=2`, one round of `bench depth` on the 17 queries gave a geometric mean of 4.4, with all answers right. The top products by SKU (0.6) and the top quoted SKUs (0.5) remain slower than in DuckDB.
+TPC-H at scale factor 1.5 is unchanged (0.99), and so are the lookups of the pricing mix, whose 100,000 products are dense. Its margin by category and region was 13 to 16% slower in two runs; a gather now costs 0.05 ns more, for NULL.
 
 The smaller changes were timed before and after, not alternately:
 
