@@ -137,7 +137,7 @@ My first version counted time at a lower priority as idle. Beside a few backgrou
 The load reached 300, and tests of both kinds timed out.
 
 In the next run no ordinary script or Java test timed out, but 140 threads still queued. Scripts with reserved cores started regardless of the load, and took 12 cores from the Java tests.
-And the machine showed 3 to 5% of idle time even then, which admitted further scripts; I attribute it to short gaps on the reserved cores. So both kinds now also wait for a run queue below 1.75 threads a core.
+And the machine showed 3 to 5% of idle time even then, which admitted further scripts; I attribute it to short gaps on the reserved cores. So both kinds now also wait for a run queue below 2 threads a core.
 The Java tests' own threads fell with the forks of the system tests, from 10 to 7, and with two compiler threads for each.
 
 ### What was not worth it

@@ -3,7 +3,6 @@
 import ast
 import csv
 import dataclasses
-import re
 import sys
 import tomllib
 from pathlib import Path
@@ -12,7 +11,8 @@ DIRECTORY = Path(__file__).resolve().parent
 EXPECTATIONS = tomllib.loads((DIRECTORY / "expectations.toml").read_text())
 SHARED_CLUSTER_SCRIPTS = (DIRECTORY / "shared_cluster_scripts.txt").read_text().split()
 DURATIONS_PATH = DIRECTORY / "durations.csv"
-RELEASE_VARIABLE_PATTERN = re.compile(r"COHASH_FORMAT_\d+")
+# One for each commit in bin/build-release.
+RELEASE_VARIABLES = frozenset(f"COHASH_FORMAT_{version}" for version in range(1, 6))
 UNSHARED_CORE_COUNT = 6
 # Assumed for a script that durations.csv lacks. It is above the mean, so that a long script does not start last.
 DEFAULT_WALL_SECONDS = 60
@@ -76,7 +76,7 @@ def create_single_job(path: Path, wall_seconds: float, core_count: int) -> Job:
     else:
         reserved_core_count = core_count if path.parent.name == "deadlines" or name in EXPECTATIONS["pinned"] else 0
     uses_c2 = reserved_core_count > 0 or name in (*EXPECTATIONS["optimizing_compiler"], *SHARED_CLUSTER_SCRIPTS)
-    release_variables = frozenset(RELEASE_VARIABLE_PATTERN.findall(path.read_text()))
+    release_variables = RELEASE_VARIABLES if "COHASH_FORMAT_" in path.read_text() else frozenset()
     return Job((path,), wall_seconds, reserved_core_count, uses_c2, release_variables)
 
 

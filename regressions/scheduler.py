@@ -10,7 +10,7 @@ MIN_SCRIPTS_PER_CORE = 0.1
 MAX_SCRIPTS_PER_CORE = 1.5
 MIN_IDLE_FRACTION = 0.04
 # Reserved cores idle in gaps too short for the kernel to fill, even while threads queue on the other cores.
-MAX_RUNNABLE_THREADS_PER_CORE = 1.75
+MAX_RUNNABLE_THREADS_PER_CORE = 2
 # A script begins by starting a cluster, whose load shows in the idle time only after this delay.
 START_DELAY_SECONDS = 1.5
 START_CORE_COUNT = 1.5
