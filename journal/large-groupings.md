@@ -25,6 +25,17 @@ row, the best of 6 to 8 runs. The first set has 8 ranges and the JVM's default J
 A result may now have 4,096 pieces instead of 1,024, because with more ranges than pieces each piece is decoded and hashed once per range. That
 choice is reasoned, not measured. A piece costs a holder about 13 µs.
 
+On the 4 nodes, the CPU seconds of all nodes for the top 10 by product and store, as the median of the last four warm runs:
+
+| Round | Before | After |
+|---|--:|--:|
+| 1, with the `VarHandle` | 7.5 | 6.7 |
+| 2 | 9.5 | 6.5 |
+| 3 | 8.9 | 6.8 |
+
+Sums by product and week took 9 to 16 s before and 10 to 17 s after, which is within the noise. The answers were equal. The gain is far smaller than that of the merge alone,
+and does not bring the cell near 3 s.
+
 ## What went wrong
 
 - **The `VarHandle` won only with the default JIT flags.** With the nodes' flags, which collect no branch or type profiles, it unpacked a value in about 4 ns instead of 1.7.
