@@ -33,6 +33,9 @@ class Job:
     cluster_arguments: tuple[str, ...] | None = None
     is_retry: bool = False
 
+    def runs_last(self) -> bool:
+        return get_name(self.paths[0]) in EXPECTATIONS["last"]
+
 
 def get_name(path: Path) -> str:
     return f"{path.parent.name}/{path.stem}"

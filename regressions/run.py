@@ -113,6 +113,8 @@ class Runner:
     def choose_job(self, pending: list[Job], load: MachineLoad) -> tuple[Job, Allocation] | None:
         """Scripts with reserved cores have precedence, since only a few of them can run at a time."""
         ready = [job for job in pending if all(self.releases[name].done() for name in job.release_variables)]
+        if not all(job.runs_last() for job in (*pending, *(job for job, _ in self.running.values()))):
+            ready = [job for job in ready if not job.runs_last()]
         allocations = [allocation for _, allocation in self.running.values()]
         current_time = time.monotonic()
         job = next((job for job in ready if job.reserved_core_count), None)
