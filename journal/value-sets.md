@@ -57,6 +57,10 @@ The rest was decoding, the second scan for split keys, and the filters of both s
 but made no clear difference to the total. Each unit still boxes, encodes and collects a `BigDecimal` of about 110 digits for every group and sum, and the exact attempt runs beside the estimate.
 The sums need a primitive form that `ColumnAppender`, `BatchCodec` and the merge keep, and one array for all sums of a group.
 
+## Other workloads
+Nine rental queries with these constructs gave right answers on 6 million lines, and no clear gain: 1.12 times DuckDB against 1.00, in one run each, which the JIT dominated.
+The two that seemed slower were equal when alternated 30 times (8.8 ns against 8.1, and 5.0 against 5.2). TPC-H was not measured.
+
 ## A wrong conclusion
 One comparison showed `products_by_store` at 28.9 against 17.9. The new build's node was marking its heap continuously, at 150 MB of 2 GB, and the old one's was not.
 After both had restarted with `-XX:-G1UseAdaptiveIHOP` the difference was gone. The final figures here and in windows.md use that option on both builds.
