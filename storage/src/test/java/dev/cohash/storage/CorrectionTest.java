@@ -222,6 +222,27 @@ class CorrectionTest {
     }
   }
 
+  /** The run of the second partition keeps the file of the concurrent batch in use. */
+  @Test
+  void aPurgeErasesTheDeletedValuesThatAConcurrentPatchCopied() throws IOException {
+    try (ReplicaStore store = loadRuns()) {
+      Random random = new Random(1);
+      loadDelta(
+          store, model.updateRows(ORDERS, _ -> random.nextBoolean(), row -> row.set(3, "secret")));
+      loadDelta(store, model.deleteRows(ORDERS, row -> "secret".equals(row.get(3))));
+      Delta update = model.updateRows(ORDERS, _ -> true, row -> row.set(3, "updated"));
+      Delta insert = new RetailModel(2, 100).insertOrders(100);
+      disk.setSyncListener(
+          _ -> {
+            disk.setSyncListener(_ -> {});
+            loader.loadBatch(store, Map.of(0, List.of(update), 1, List.of(insert)));
+          });
+      store.purgeReplicas(Long.MAX_VALUE, Map.of());
+      assertThat(readDataFiles().contains("secret")).isFalse();
+      RetailModel.assertDigest(getSnapshot(store), model.computeDigest());
+    }
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void matchesModel(long seed) {

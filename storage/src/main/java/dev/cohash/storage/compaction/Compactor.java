@@ -16,6 +16,7 @@ import dev.cohash.storage.partition.PartitionVersion;
 import dev.cohash.storage.replica.ReplicaSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,8 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +60,7 @@ public final class Compactor {
       Function<PartitionSnapshot, RunRange> runChooser,
       Function<List<Extent>, Set<DataFile>> fileChooser,
       long maxFileSize,
+      Consumer<DataFile> outputListener,
       Erasure erasure) {}
 
   private final ReplicaSet replicas;
@@ -97,6 +101,7 @@ public final class Compactor {
                   CompactionPolicy.chooseFilesToEmpty(keptExtents), Set.copyOf(reclaimedFiles));
             },
             TARGET_FILE_SIZE,
+            _ -> {},
             createErasure(Map.of())));
   }
 
@@ -138,10 +143,28 @@ public final class Compactor {
         replicas.saveManifest(); // Moves the dropped replica to the quarantine.
       }
     }
+    Set<DataFile> checkedFiles = listCurrentFiles();
+    purgeFiles(
+        snapshot -> CompactionPolicy.findFirstRunToPurge(snapshot, droppedColumns),
+        Set.of(),
+        checkedFiles::add,
+        erasure);
+    // Until its partition was rewritten, a batch copied erased values into patches, moved rows and
+    // statistics. Those extents are now unused, but others may keep their files.
+    purgeFiles(snapshot -> snapshot.getRuns().size(), checkedFiles, _ -> {}, erasure);
+  }
+
+  /**
+   * Merges the runs from {@code firstRunChooser}, and empties their files and all that have unused
+   * bytes, except {@code exemptFiles}.
+   */
+  private void purgeFiles(
+      ToIntFunction<PartitionSnapshot> firstRunChooser,
+      Set<DataFile> exemptFiles,
+      Consumer<DataFile> outputListener,
+      Erasure erasure) {
     Function<PartitionSnapshot, RunRange> runChooser =
-        snapshot ->
-            RunRange.selectSuffix(
-                snapshot, CompactionPolicy.findFirstRunToPurge(snapshot, droppedColumns));
+        snapshot -> RunRange.selectSuffix(snapshot, firstRunChooser.applyAsInt(snapshot));
     Set<DataFile> impureFiles = new HashSet<>();
     do {
       checkNotInterrupted();
@@ -155,15 +178,22 @@ public final class Compactor {
           new Pass(
               runChooser,
               keptExtents -> {
-                impureFiles.addAll(CompactionPolicy.findFilesWithGarbage(keptExtents));
+                impureFiles.addAll(
+                    Sets.difference(
+                        CompactionPolicy.findFilesWithGarbage(keptExtents), exemptFiles));
                 return impureFiles;
               },
               Long.MAX_VALUE,
+              outputListener,
               erasure));
-    } while (replicas.listCurrent().stream()
+    } while (!Collections.disjoint(listCurrentFiles(), impureFiles));
+  }
+
+  private Set<DataFile> listCurrentFiles() {
+    return replicas.listCurrent().stream()
         .flatMap(snapshot -> snapshot.getVersion().listExtents().stream())
         .map(Extent::file)
-        .anyMatch(impureFiles::contains));
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private Erasure createErasure(Map<Integer, Set<Integer>> droppedColumns) {
@@ -209,6 +239,7 @@ public final class Compactor {
       Pass pass) {
     try (DataFileWriter file = replicas.createFile();
         Scratch scratch = scratchFactory.get()) {
+      pass.outputListener.accept(file.getFile());
       List<Task> tasks = new ArrayList<>();
       Map<Extent, Extent> copies = new HashMap<>();
       while (!pending.isEmpty() && file.getByteCount() < TARGET_FILE_SIZE) {

@@ -47,6 +47,10 @@ public final class DataFileWriter implements AutoCloseable {
     output.writeMemory(bytes);
   }
 
+  public DataFile getFile() {
+    return file;
+  }
+
   public long getByteCount() {
     return output.getPosition();
   }
