@@ -323,11 +323,11 @@ Models that made none of these changes read their diffs, except where the table 
 
 ## Writes on the query tree
 
-[One runtime](one-runtime.md) deleted the classes of three tests. No script changed. The model that made the change wrote this table, and no other has reviewed it.
+[One runtime](one-runtime.md) deleted the classes of three tests. No script changed. The model that made the change wrote this table. Another model reviewed the row of `WriteAdmissionTest`.
 
 | Before | Now | Strictness |
 |---|---|---|
 | `MemoryRetryQueueTest` | `RetriesTest` has each case, on the simulated scheduler. | As strict; start times are compared in units of 250 ms, as before. |
 | `WriterSchedulerTest` | `WriteSimulationTest.shortWorkOvertakesEndlessWrites`, and the memory cases of `CoreSchedulerTest` and `LocalAttemptTest` | A second write of a role no longer waits for free memory before its first worker. It is retried if it is revoked. |
-| `WriteAdmissionTest` | `RetriesTest`, and the cases of `WriteSimulationTest` on revocations | **Looser**: fragments have no share of a quarter of the pool, and a retry does not exclude the role's running writes. |
+| `WriteAdmissionTest` | `RetriesTest`, and the cases of `WriteSimulationTest` on revocations | The review found a lost promise: a write that fits alone failed after six retries, about 32 s, if a longer write of its role held the memory. Its retry now awaits that write (`retryAwaitsTheRunningWritesOfItsRole`, which fails without the change). Still **looser**: only writes through the same coordinator are awaited, later writes may start beside the retry, and fragments have no share of a quarter of the pool. `concurrent_large_writes_exceed_memory.py` and `running_writes_exhaust_heaps.py` cover the purpose of that share. |
 | `LiveHeapTest` looked for threads named `writer-`. | It looks for `query-`. | As strict. It then found two uncharged copies of the broadcast. |

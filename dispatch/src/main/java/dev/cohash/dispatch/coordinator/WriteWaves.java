@@ -113,6 +113,11 @@ final class WriteWaves implements WaveRunner<PartitionSet> {
     return Optional.of(RetryCause.MISSING_PARTITIONS).filter(_ -> error.equals(missingError));
   }
 
+  @Override
+  public boolean isWrite() {
+    return true;
+  }
+
   /** Called once the write has a result, and never before, since it has no smaller answer. */
   @Override
   public void stopLastWave() {

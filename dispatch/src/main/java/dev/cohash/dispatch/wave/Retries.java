@@ -48,6 +48,10 @@ final class Retries {
     return isWaiting;
   }
 
+  long getFailureNanos() {
+    return failureNanos;
+  }
+
   /** Returns whether a retry after contention has its turn. A role has one at a time. */
   boolean holdsTurn() {
     return cause == RetryCause.CONTENTION && !isWaiting;
@@ -58,7 +62,8 @@ final class Retries {
    * a retry waits for nothing, so that a long one cannot block a query with a short deadline.
    *
    * @param isIdle whether every other query waits for a retry too
-   * @param isTurnTaken whether another query of the role {@linkplain #holdsTurn holds the turn}
+   * @param isTurnTaken whether another query of the role {@linkplain #holdsTurn holds the turn}, or
+   *     is a write that the retry must await
    */
   boolean tryEndWait(long nowNanos, boolean isIdle, boolean isTurnTaken) {
     long elapsedNanos = nowNanos - failureNanos;

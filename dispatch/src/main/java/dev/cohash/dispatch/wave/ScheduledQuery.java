@@ -294,6 +294,18 @@ public final class ScheduledQuery<T> {
     return lastWave.state == State.UNSTARTED && !awaitsFirstWave && !retries.isWaiting();
   }
 
+  /**
+   * Returns whether both are writes of one role, and {@code other} has been running since before
+   * this one failed. It may hold its memory for longer than all retries last.
+   */
+  boolean mustAwaitWrite(ScheduledQuery<?> other) {
+    return runner.isWrite()
+        && other.runner.isWrite()
+        && demand.user().equals(other.demand.user())
+        && !other.retries.isWaiting()
+        && other.budget.startNanos() - retries.getFailureNanos() <= 0;
+  }
+
   /** {@code latencyListener} receives the nanoseconds of a successful wave. */
   void startFirstWave(boolean hasBacklog, boolean hasMargin, LongConsumer latencyListener) {
     startWave(

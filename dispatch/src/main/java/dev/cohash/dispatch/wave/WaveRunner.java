@@ -44,6 +44,11 @@ public interface WaveRunner<T> {
    */
   Optional<RetryCause> findRetryCause(SqlException error, boolean wasConcurrent);
 
+  /** Returns whether the query is a write, whose retries await the other writes of its role. */
+  default boolean isWrite() {
+    return false;
+  }
+
   /** Stops the last wave, whose result is then ignored. */
   void stopLastWave();
 }

@@ -293,7 +293,10 @@ public final class WaveScheduler {
             .map(query -> query.demand.user())
             .collect(Collectors.toCollection(HashSet::new));
     for (ScheduledQuery<?> query : waiting) {
-      if (query.retries.tryEndWait(nowNanos, isIdle, turnHolders.contains(query.demand.user()))) {
+      boolean isTurnTaken =
+          turnHolders.contains(query.demand.user())
+              || queries.stream().anyMatch(query::mustAwaitWrite);
+      if (query.retries.tryEndWait(nowNanos, isIdle, isTurnTaken)) {
         isIdle = false;
         if (query.retries.holdsTurn()) {
           turnHolders.add(query.demand.user());

@@ -235,6 +235,26 @@ class WriteSimulationTest {
     assertThat(write.roundCount).isEqualTo(7);
   }
 
+  /** The second write lacks memory for as long as the first runs, which outlasts all retries. */
+  @ParameterizedTest
+  @ValueSource(strings = {"analyst", "loader"})
+  void retryAwaitsTheRunningWritesOfItsRole(String roleName) {
+    cluster.configureBackends(backend -> backend.stepNanos = _ -> ofSeconds(1000).toNanos());
+    SimulatedWrite slowWrite = SimulatedWrite.startWrite(cluster, "analyst");
+    cluster.simulation.runFor(ofSeconds(1));
+    cluster.configureBackends(
+        backend -> {
+          backend.stepNanos = _ -> 1_000_000;
+          failWriters(backend, () -> !slowWrite.result.isDone(), createContentionError());
+        });
+    SimulatedWrite write = SimulatedWrite.startWrite(cluster, roleName);
+    cluster.simulation.runFor(ofSeconds(60));
+    assertThat(slowWrite.result).isNotDone();
+    slowWrite.result.cancel(false);
+
+    assertThat(write.awaitSuccess(ofSeconds(5))).isEqualTo(roleName.equals("analyst"));
+  }
+
   @Test
   void doesNotRetryAnErrorOfItsRowsOrOfItsSize() {
     for (SqlException error :
