@@ -16,6 +16,7 @@ public final class NumericMath {
   private static final int MAX_RESULT_SCALE = 1000;
   private static final int MAX_RESULT_DIGITS = 2605;
   private static final int GUARD_DIGITS = 12;
+  private static final int POWER_ESTIMATE_DIGITS = 8;
   private static final int MAX_DIRECT_EXPONENT = 100;
   private static final int MAX_INLINE_DIGITS = 300;
   private static final double LOG10_OF_E = Math.log10(Math.E);
@@ -116,7 +117,7 @@ public final class NumericMath {
     int scale =
         isInteger(exponent)
             ? chooseScale(0, base, base)
-            : chooseScale(clampWeight(weight), base, exponent);
+            : chooseScale(clampWeight(estimatePowerWeight(base, exponent)), base, exponent);
     return weight < -MAX_RESULT_DIGITS
         ? BigDecimal.valueOf(0, scale)
         : runSeries(
@@ -185,6 +186,25 @@ public final class NumericMath {
       return distance.signum() == 0 ? 0 : getExponent(distance);
     }
     return (int) Math.log10(Math.abs(estimateLog10(value) / LOG10_OF_E));
+  }
+
+  /**
+   * Returns the decimal logarithm of a power of a positive {@code base}. It rounds as PostgreSQL
+   * does, which decides the scale of a result near a power of ten.
+   */
+  private static double estimatePowerWeight(BigDecimal base, BigDecimal exponent) {
+    int logarithmWeight = estimateLogarithmWeight(base);
+    int scale = Math.clamp(POWER_ESTIMATE_DIGITS - logarithmWeight, 0, MAX_RESULT_SCALE);
+    double logarithm =
+        logarithmWeight < 0
+            ? Math.log1p(base.subtract(BigDecimal.ONE).doubleValue())
+            : estimateLog10(base) / LOG10_OF_E;
+    return new BigDecimal(logarithm)
+            .setScale(scale, RoundingMode.HALF_UP)
+            .multiply(exponent)
+            .setScale(scale, RoundingMode.HALF_UP)
+            .doubleValue()
+        * LOG10_OF_E;
   }
 
   private static double estimateLog10(BigDecimal value) {

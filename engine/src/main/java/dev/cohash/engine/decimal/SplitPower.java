@@ -25,6 +25,9 @@ public final class SplitPower {
   /** The logarithm of a result whose scale would exceed that of the limbs. */
   private static final double MIN_LOGARITHM = -21;
 
+  /** Bounds the error of the estimate from which {@link NumericMath} takes the scale. */
+  private static final double MAX_WEIGHT_ERROR = 1e-6;
+
   private static final double LOG10_OF_E = Math.log10(Math.E);
   private static final int STEP_BIT_COUNT = 8;
   private static final int STEP_COUNT = 1 << STEP_BIT_COUNT;
@@ -103,7 +106,7 @@ public final class SplitPower {
     double weight = logarithm.hi() * LOG10_OF_E;
     if (!(logarithm.hi() > MIN_LOGARITHM && logarithm.hi() < MAX_LOGARITHM)
         || Math.abs(exponent.hi()) > 1e4
-        || (Math.abs(weight) > 0.5 && Math.abs(weight - Math.rint(weight)) < 1e-9)) {
+        || (Math.abs(weight) > 0.5 && Math.abs(weight - Math.rint(weight)) < MAX_WEIGHT_ERROR)) {
       return false;
     }
     int baseScale = bases == null ? 0 : bases.scales[row];

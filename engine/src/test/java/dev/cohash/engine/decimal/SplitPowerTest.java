@@ -6,6 +6,8 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares {@link SplitPower} with series of arbitrary precision, scale included. */
 class SplitPowerTest {
@@ -42,6 +44,23 @@ class SplitPowerTest {
     assertThat(SplitPower.findPower(new BigDecimal("0.5"), BigDecimal.valueOf(17))).isNull();
     assertThat(SplitPower.findPower(new BigDecimal("-0.5"), BigDecimal.TWO)).isNull();
     assertThat(SplitPower.findPower(BigDecimal.ZERO, BigDecimal.TWO)).isNull();
+  }
+
+  /** The expected values are those of PostgreSQL 15. */
+  @ParameterizedTest
+  @CsvSource({
+    "10.0, 1.000000002, 10.0000000460517020",
+    "10.0, -1.000000002, 0.0999999995394830",
+    "10.0, 1.00000002, 10.000000460517029",
+    "100, 0.5, 10.000000000000000",
+    "10000, 0.5, 100.00000000000000",
+    "10000, 0.25, 10.0000000000000000",
+    "0.01, 0.5, 0.10000000000000000",
+    "1.01, 231.407893, 10.000000043904728",
+    "1.01, 231.407892, 9.999999944401419"
+  })
+  void choosesTheScaleNearAPowerOfTen(BigDecimal base, BigDecimal exponent, BigDecimal expected) {
+    assertThat(NumericMath.computePower(base, exponent)).isEqualTo(expected);
   }
 
   /** Includes powers of ten and their neighbors, at which the scale of a result changes. */
