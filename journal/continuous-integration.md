@@ -140,6 +140,25 @@ In the next run no ordinary script or Java test timed out, but 140 threads still
 And the machine showed 3 to 5% of idle time even then, which admitted further scripts; I attribute it to short gaps on the reserved cores. So both kinds now also wait for a run queue below 2 threads a core.
 The Java tests' own threads fell with the forks of the system tests, from 10 to 7, and with two compiler threads for each.
 
+In that run `coordinator_only_queries_starve_other_roles` failed, with 82 s of CPU time against 145 on an idle machine, where it passes. Niceness ranks only the processes of one session,
+so other sessions' work may have taken its cores. `long_query_loses_version` missed its trigger once. Both now run last, alone, which costs about 45 s.
+
+### The result
+
+One whole run at 7d93abfe, on 32 cores, passed in **1,352 s**, which misses the target of 1,200. Other programs used about 7 cores when sampled in its first half. The earlier releases and the dependencies were cached.
+
+| Part | Wall time | CPU time |
+|---|---:|---:|
+| 600 scripts | 1,352 s | 20,843 s |
+| `bin/test` | 936 s | 12,591 s |
+| All other checks | 166 s | 674 s |
+
+At the observed 93% utilization, that CPU time would take about 20.5 minutes of an otherwise idle machine. That was not measured.
+Of the scripts' time, those with C1 on new clusters take half, and the 58 with reserved cores a quarter.
+
+To check that scripts still detect their bugs, 16 scripts of shared clusters ran against release 0.4.0. The 8 that are older than it passed, and the 8 newer ones failed with their bugs' observations.
+Two of those 8 were also seen to fail on a cluster that another script had used. No such check covered the scripts that use C1, except that the open bugs among them still fail.
+
 ### What was not worth it
 
 - **Compiling once.** With C1 in Maven's JVM, a build of all classes takes 48 s of CPU time. Sharing one would save about 1% of a run.
@@ -150,5 +169,6 @@ The Java tests' own threads fell with the forks of the system tests, from 10 to 
 
 ## Open
 
+- The target of 20 minutes has no margin. Without the AOT cache, the fault tests take 2,700 s of CPU time, and the other system tests 6,600.
 - A whole run has not been tried on 2 cores. Its CPU time means about four hours there.
 - Scripts of the loader could share clusters if nothing of a load outlived its table.
