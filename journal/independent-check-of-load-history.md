@@ -15,12 +15,13 @@ It had the code and the user docs, but not the authors' notes. Each defect below
 | A quoted CSV file with `"12 Main St`, a line break and `Springfield, IL"` in its second text column | Refused, although release 0.5.0 loaded it | It loads if any other value needs its quotes | The same |
 | `n = (SELECT max(n) ...)`, or a condition on `percent_rank`, `ntile` or a running total, over 300,000 groups in 0.1 to 0.4 s | Arbitrary groups were listed, and none of three leaders | `GroupRanking` classifies these, and sorted regroupings, as rankings | `RankedGroupsTest` |
 | `cohash sql --format csv` of that grouping, in 0.2 s | 80 labeled rows, and exit code 0 | It fails, unless the sample was requested | `LabelTest` |
+| The masked path value above, and a role with `SELECT` and `INSERT` | It read the value from `location` | It gets only the paths whose values it names. Hiding the whole load would let a moved directory load twice. | `LoadedFilesTest` |
 
 ## Open
 
-- A role with `SELECT` and `INSERT` still sees masked values in paths (`inserting_role_reads_masked_partition_value`). Hiding those loads would
-  stop every loader but the owner after the table's first deletion. The server should instead return only the hidden paths that the client names.
-  A purge also keeps the paths.
+- A role with `SELECT` and `INSERT` can confirm guesses at a masked value in a path, many in one query, because it may resume any directory that it names.
+  If only a symbolic link supplied the value, naming the link's target returns the value's hash. A purge also keeps the paths.
+- Such a role does not recognize a stale partition directory that was copied, without its times, to a path with another spelling of its values.
 - After an upgrade, only an admin can reload a directory of which one table was created again (`upgraded_directory_refuses_recreated_table`).
 - A ranking that needs all groups, such as one over a `ROLLUP`, mostly got only its label under deadlines below 1 s. On saturated cores about half got `53000` instead.
   The forms that were added above now behave the same way.

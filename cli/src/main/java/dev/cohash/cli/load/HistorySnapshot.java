@@ -37,8 +37,9 @@ record HistorySnapshot(List<PastLoad> loads, List<LegacyLoad> legacyLoads) {
   /** {@code tableOids} are those of the id's tables that the command loads, and that retain it. */
   record LegacyLoad(long loadVersion, LegacyBatchId id, List<Integer> tableOids) {}
 
-  static HistorySnapshot readHistory(Connection connection, Set<Integer> tableOids)
-      throws SQLException {
+  /** {@code pathKeys} is the value of {@code cohash.history_paths}, as URIs spell it. */
+  static HistorySnapshot readHistory(
+      Connection connection, Set<Integer> tableOids, Set<String> pathKeys) throws SQLException {
     Map<List<Object>, PastLoad> loads = new HashMap<>();
     Map<Long, LegacyLoad> legacyLoads = new HashMap<>();
     try (Statement statement = connection.createStatement()) {
@@ -48,6 +49,9 @@ record HistorySnapshot(List<PastLoad> loads, List<LegacyLoad> legacyLoads) {
       statement.execute(
           "SET LOCAL cohash.history_tables = '%s'"
               .formatted(oidList.length() <= MAX_SETTING_CHARS ? oidList : ""));
+      statement.execute(
+          "SET LOCAL cohash.history_paths = "
+              + statement.enquoteLiteral(String.join(" ", pathKeys)));
       ResultSet row =
           statement.executeQuery(
               "SELECT * FROM cohash.loaded_files WHERE table_oid IN (%s)".formatted(oidList));
@@ -72,8 +76,8 @@ record HistorySnapshot(List<PastLoad> loads, List<LegacyLoad> legacyLoads) {
             List.of(
                 loadVersion,
                 tableOid,
-                row.getString("location"),
-                row.getString("partition_hashes"));
+                readLocation(row),
+                Objects.toString(row.getString("partition_hashes"), ""));
         PastLoad load = loads.get(key);
         if (load == null) {
           load = readLoad(row);
@@ -109,12 +113,20 @@ record HistorySnapshot(List<PastLoad> loads, List<LegacyLoad> legacyLoads) {
         row.getInt("table_oid"),
         row.getLong("job_id"),
         row.getString("label"),
-        row.getString("location"),
+        readLocation(row),
         row.getLong("location_identity"),
         row.getLong("location_version"),
         splitWords(row.getString("partition_hashes")).map(Long::valueOf).toList(),
         FileSet.Scope.valueOf(row.getString("scope").toUpperCase(Locale.ROOT)),
         new ArrayList<>());
+  }
+
+  /** A load with a hidden path still has the identities that show its directory to have moved. */
+  private static String readLocation(ResultSet row) throws SQLException {
+    String location = row.getString("location");
+    return location != null
+        ? location
+        : "a hidden path of load version " + row.getLong("load_version");
   }
 
   private static LoadedFile readFile(ResultSet row, PastLoad load) throws SQLException {

@@ -5,6 +5,7 @@ import dev.cohash.cli.client.ConnectionOptions;
 import dev.cohash.cli.client.TerminalText;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.coordinator.history.HistorySelection;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -120,11 +121,18 @@ final class LoadScheduler {
 
   private ResumePlanner readPlanner() throws IOException, SQLException {
     Set<Integer> tableOids = new HashSet<>();
-    job.listDirectories().forEach(directory -> tableOids.addAll(directory.filesByTable.keySet()));
+    Set<String> pathKeys = new HashSet<>();
+    for (SourceDirectory directory : job.listDirectories()) {
+      tableOids.addAll(directory.filesByTable.keySet());
+      if (directory.hasValuesInPath()) {
+        pathKeys.add(HistorySelection.getPathKey(directory.location));
+      }
+    }
     return new ResumePlanner(
         job,
         coordinators.runWithRetries(
-            "load history", connection -> HistorySnapshot.readHistory(connection, tableOids)));
+            "load history",
+            connection -> HistorySnapshot.readHistory(connection, tableOids, pathKeys)));
   }
 
   private boolean executePlan(

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import com.google.common.hash.HashCode;
 import dev.cohash.cli.load.BatchFiles.TableFile;
 import dev.cohash.metadata.commit.FileSet;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -46,6 +47,12 @@ final class SourceDirectory {
   static String formatLocation(Path directory) {
     String uri = directory.toUri().toString();
     return uri.endsWith("/") ? uri : uri + "/";
+  }
+
+  /** The path by which the command reaches the files may differ from the real one. */
+  boolean hasValuesInPath() throws IOException {
+    return location.contains("=")
+        || !PathColumns.listPartitionNames(batch.files().getFirst().path()).isEmpty();
   }
 
   List<TableFile> listFiles(int tableOid) {

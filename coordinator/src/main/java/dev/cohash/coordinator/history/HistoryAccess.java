@@ -43,8 +43,8 @@ public final class HistoryAccess {
         table.id(), _ -> authorizer.canReadColumns(role, table.name(), table.listColumnIndexes()));
   }
 
-  /** A role that loads into the table needs every path, or it would load a directory twice. */
-  boolean canReadAllPaths(Table table) {
+  /** A role that loads into the table needs every load, or it would load a directory twice. */
+  boolean canReadAllLoads(Table table) {
     return canReadTable(table)
         && insertabilityByTableId.computeIfAbsent(
             table.id(),
@@ -54,12 +54,15 @@ public final class HistoryAccess {
                         role, new Requirement.AnyColumn(table.name(), Privilege.INSERT)));
   }
 
-  /** A path with {@code COLUMN=VALUE} directories shows values, as the hashes do. */
   public boolean canReadLoad(Table table, TableHistory history, FileLoad load) {
+    return canReadPath(table, history, load) || canReadAllLoads(table);
+  }
+
+  /** A path with {@code COLUMN=VALUE} directories shows values, as the hashes do. */
+  public boolean canReadPath(Table table, TableHistory history, FileLoad load) {
     FileSet fileSet = load.fileSet();
     boolean hasValues = !fileSet.partitionHashes().isEmpty() || fileSet.location().contains("=");
-    return canReadHashes(table, history, load)
-        || (hasValues ? canReadAllPaths(table) : canReadTable(table));
+    return canReadHashes(table, history, load) || (!hasValues && canReadTable(table));
   }
 
   /**

@@ -107,7 +107,7 @@ public final class HistoryCheck {
     String label = commit.job().label();
     TableHistory history =
         metadata.getTableHistory(
-            table.getLineageId(), access.canReadAllPaths(table) ? Long.MAX_VALUE : 0);
+            table.getLineageId(), access.canReadAllLoads(table) ? Long.MAX_VALUE : 0);
     boolean hasLoad =
         history.loads().stream()
             .anyMatch(

@@ -11,6 +11,7 @@ import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.type.DataType;
 import dev.cohash.coordinator.history.HistoryAccess;
 import dev.cohash.coordinator.history.HistoryCheck;
+import dev.cohash.coordinator.history.HistorySelection;
 import dev.cohash.coordinator.history.LegacyBatchId;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.commit.FileLoad;
@@ -25,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One reading of {@code cohash.loaded_files} by one role. */
@@ -36,6 +36,7 @@ final class LoadedFilesView {
   private static final int HEAP_CHECK_ROW_COUNT = 1024;
 
   private final MetadataService metadata;
+  private final HistorySelection selection;
   private final List<Table> tables;
   private final RoleGraph roles;
   private final HistoryAccess access;
@@ -46,25 +47,26 @@ final class LoadedFilesView {
   private final List<List<?>> rows = new ArrayList<>();
 
   private LoadedFilesView(
-      MetadataService metadata, Role role, Catalog catalog, Set<Long> tableOids) {
+      MetadataService metadata, Role role, Catalog catalog, HistorySelection selection) {
     this.metadata = metadata;
+    this.selection = selection;
     tables =
         catalog.tables().stream()
             .filter(
                 table ->
-                    tableOids.isEmpty() || tableOids.contains(SystemCatalog.getTableOid(table)))
+                    selection.tableOids().isEmpty()
+                        || selection.tableOids().contains(SystemCatalog.getTableOid(table)))
             .toList();
     roles = catalog.createRoleGraph();
     access = new HistoryAccess(role, catalog);
     lastVersion = metadata.getVisibleVersion();
   }
 
-  /** Lists only the tables {@code tableOids}, unless that is empty. */
   static SystemTable createView(
-      MetadataService metadata, Role role, Catalog catalog, Set<Long> tableOids) {
+      MetadataService metadata, Role role, Catalog catalog, HistorySelection selection) {
     return ViewRows.createView(
         "loaded_files",
-        () -> new LoadedFilesView(metadata, role, catalog, tableOids).listRows(),
+        () -> new LoadedFilesView(metadata, role, catalog, selection).listRows(),
         createColumn("table_schema", DataType.TEXT),
         createColumn("table_name", DataType.TEXT),
         createColumn("table_oid", DataType.BIGINT),
@@ -94,15 +96,18 @@ final class LoadedFilesView {
       TableHistory history = metadata.getTableHistory(table.getLineageId(), 0);
       for (FileLoad load : history.loads()) {
         if (load.loadVersion() <= lastVersion && access.canReadLoad(table, history, load)) {
-          addLoad(table, load, access.canReadHashes(table, history, load));
+          addLoad(table, history, load);
         }
       }
     }
     return rows;
   }
 
-  private void addLoad(Table table, FileLoad load, boolean showsHashes) {
+  private void addLoad(Table table, TableHistory history, FileLoad load) {
     FileSet fileSet = load.fileSet();
+    boolean showsHashes = access.canReadHashes(table, history, load);
+    boolean showsPath =
+        access.canReadPath(table, history, load) || selection.hasPath(fileSet.location());
     String userName = roles.findRole(load.job().roleId()).map(Role::name).orElse(null);
     String scope = fileSet.scope().name().toLowerCase(Locale.ROOT);
     String partitionHashes =
@@ -112,7 +117,7 @@ final class LoadedFilesView {
           table,
           load.loadVersion(),
           Arrays.<@Nullable Object>asList(
-              fileSet.location(),
+              showsPath ? fileSet.location() : null,
               file.name(),
               file.byteCount(),
               file.hasRows(),
@@ -123,7 +128,7 @@ final class LoadedFilesView {
               scope,
               fileSet.identity(),
               fileSet.version(),
-              partitionHashes,
+              showsPath ? partitionHashes : null,
               file.identity(),
               file.version(),
               showsHashes ? file.contentHash().toString() : null,

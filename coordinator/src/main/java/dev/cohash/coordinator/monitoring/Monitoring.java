@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.coordinator.history.HistorySelection;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.MessageTraffic;
 import dev.cohash.rpc.Transport;
@@ -12,7 +13,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** The logs, views and metrics of one coordinator. Thread-safe. */
@@ -70,7 +70,7 @@ public final class Monitoring implements AutoCloseable {
       long loginRoleId,
       Role role,
       Catalog catalog,
-      Set<Long> historyTableOids,
+      HistorySelection historySelection,
       Predicate<Table> canReadKey) {
     return ImmutableList.<SystemTable>builder()
         .addAll(ClusterViews.createViews(metadata, coordinators, totals))
@@ -79,7 +79,7 @@ public final class Monitoring implements AutoCloseable {
             nodeMetrics.createView(),
             queryLog.createView(viewer),
             batchLog.createView(viewer, role, catalog))
-        .add(LoadedFilesView.createView(metadata, role, catalog, historyTableOids))
+        .add(LoadedFilesView.createView(metadata, role, catalog, historySelection))
         .add(queryLog.createRoundView(viewer), history.createView(loginRoleId))
         .build();
   }

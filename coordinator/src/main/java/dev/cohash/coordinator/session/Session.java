@@ -359,7 +359,7 @@ public final class Session implements ClientSession {
                     loginRole.id(),
                     current.role(),
                     catalog,
-                    settings.getHistoryTableOids(),
+                    settings.getHistorySelection(),
                     canReadKey));
     tables.add(services.sessions().createView(current.createViewer()));
     tables.replaceAll(Session::makeCancelable);

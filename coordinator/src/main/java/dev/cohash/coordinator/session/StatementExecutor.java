@@ -585,7 +585,7 @@ final class StatementExecutor {
     }
     boolean replaysStartup =
         setting == Setting.DATE_STYLE && execution.text().get().sql().equals(POOLER_DATE_STYLE_SQL);
-    if (setting == Setting.BATCH_FILES && set.value() != null) {
+    if (setting.isFileList() && set.value() != null) {
       transaction.reserveFileList(set.value().length());
     }
     settings.setValue(setting, replaysStartup ? null : set.value(), set.local());

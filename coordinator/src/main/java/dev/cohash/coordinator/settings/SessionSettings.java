@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.TimeZones;
 import dev.cohash.coordinator.history.FileRequest;
+import dev.cohash.coordinator.history.HistorySelection;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.Notice;
@@ -269,9 +270,11 @@ public final class SessionSettings {
     return FileRequest.parseRequest(text);
   }
 
-  /** Returns the OIDs of the tables that {@code cohash.loaded_files} lists; empty for all. */
-  public Set<Long> getHistoryTableOids() {
-    return SettingValues.parseOids(getValue(Setting.HISTORY_TABLES));
+  public HistorySelection getHistorySelection() {
+    return new HistorySelection(
+        SettingValues.parseOids(getValue(Setting.HISTORY_TABLES)),
+        Set.copyOf(
+            Splitter.on(' ').omitEmptyStrings().splitToList(getValue(Setting.HISTORY_PATHS))));
   }
 
   public ZoneId getTimeZone() {
@@ -325,7 +328,7 @@ public final class SessionSettings {
 
   /** A DateStyle that names no field order, such as the ISO that drivers send, keeps the order. */
   private String normalizeValue(Setting setting, String value) {
-    int maxLength = setting == Setting.BATCH_FILES ? FileRequest.MAX_TEXT_CHARS : MAX_VALUE_LENGTH;
+    int maxLength = setting.isFileList() ? FileRequest.MAX_TEXT_CHARS : MAX_VALUE_LENGTH;
     if (value.length() > maxLength) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -26,6 +26,7 @@ public enum Setting {
   BATCH_ID("cohash.batch_id", "", SettingValues::normalizeBatchId),
   BATCH_FILES("cohash.batch_files", "", SettingValues::normalizeBatchFiles),
   HISTORY_TABLES("cohash.history_tables", "", SettingValues::normalizeOids),
+  HISTORY_PATHS("cohash.history_paths", "", UnaryOperator.identity()),
   CHECK_ONLY("cohash.check_only", "off", SettingValues::normalizeBoolean),
   TIME_ZONE("TimeZone", "UTC", TimeZones::normalizeSessionZone),
   DATE_STYLE("DateStyle", "ISO, YMD", SettingValues::normalizeDateStyle),
@@ -100,9 +101,17 @@ public enum Setting {
                     "SHOW ALL lists the parameters."));
   }
 
-  /** Returns whether the setting describes one batch, and so must end with its transaction. */
+  /**
+   * Returns whether the setting describes one batch or its files, and so must end with its
+   * transaction.
+   */
   boolean isBatchScoped() {
-    return this == BATCH_ID || this == BATCH_FILES;
+    return this == BATCH_ID || isFileList();
+  }
+
+  /** Returns whether the value may be long, and so counts as memory of its transaction. */
+  public boolean isFileList() {
+    return this == BATCH_FILES || this == HISTORY_PATHS;
   }
 
   public String getDisplayName() {

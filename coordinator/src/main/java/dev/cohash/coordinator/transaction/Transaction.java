@@ -444,7 +444,7 @@ public final class Transaction {
   }
 
   /**
-   * Reserves the text of {@code cohash.batch_files} and its decoded form until the transaction
+   * Reserves the text of a setting that lists files, and its decoded form, until the transaction
    * ends.
    */
   public void reserveFileList(int charCount) {

@@ -139,6 +139,30 @@ class LoadedFilesTest {
   }
 
   @Test
+  void showsAPathWithRemovedValuesToAnInsertingRoleOnlyIfItNamesThem() throws Exception {
+    Path partition = Files.createDirectories(directory.resolve("it's=1/salary=52000"));
+    Files.writeString(partition.resolve("staff.csv"), "id\n3\n");
+    String option = "--ignore-column=it's";
+    assertLoaded(runLoad("admin", partition, option));
+    execute(admin, "UPDATE staff SET salary = 0");
+
+    assertThat(
+            queryAs(
+                "reader",
+                "SELECT location IS NULL AND partition_hashes IS NULL FROM cohash.loaded_files"))
+        .containsExactly("t");
+    assertThat(runLoad("reader", partition, option).output()).contains("skipped");
+    Path copy = Files.createDirectories(directory.resolve("copy/it's=1/salary=52000"));
+    Files.copy(partition.resolve("staff.csv"), copy.resolve("staff.csv"));
+    assertThat(runLoad("reader", copy, option).errorOutput()).contains("loaded from another path");
+    Path renamed = Files.move(partition, partition.resolveSibling("salary=1"));
+    assertThat(runLoad("reader", renamed, option).errorOutput())
+        .contains("a hidden path")
+        .doesNotContain("salary=52000");
+    assertThat(listIds()).containsExactly("3");
+  }
+
+  @Test
   void roleThatCannotReadResumesItsOwnLoadsAndStopsAtOthers() throws Exception {
     assertLoaded(runLoad("admin", directory));
     Path file = writeFile("day-2/staff.csv", "3,300");
