@@ -15,6 +15,7 @@ It had the code and the user docs, but not the authors' notes. Each defect below
 | A quoted CSV file with `"12 Main St`, a line break and `Springfield, IL"` in its second text column | Refused, although release 0.5.0 loaded it | It loads if any other value needs its quotes | The same |
 | `n = (SELECT max(n) ...)`, or a condition on `percent_rank`, `ntile` or a running total, over 300,000 groups in 0.1 to 0.4 s | Arbitrary groups were listed, and none of three leaders | `GroupRanking` classifies these, and sorted regroupings, as rankings | `RankedGroupsTest` |
 | `cohash sql --format csv` of that grouping, in 0.2 s | 80 labeled rows, and exit code 0 | It fails, unless the sample was requested | `LabelTest` |
+| `FETCH` in the shell's `csv` format, from a cursor over such a result | A partial list, and exit code 0. Only `DECLARE` has the label notice. | The shell remembers it for the cursor, and fails the `FETCH` | `ExportTest` |
 | The masked path value above, and a role with `SELECT` and `INSERT` | It read the value from `location` | It gets only the paths whose values it names. Hiding the whole load would let a moved directory load twice. | `LoadedFilesTest` |
 
 ## Open
@@ -26,7 +27,6 @@ It had the code and the user docs, but not the authors' notes. Each defect below
 - A ranking that needs all groups, such as one over a `ROLLUP`, mostly got only its label under deadlines below 1 s. On saturated cores about half got `53000` instead.
   The forms that were added above now behave the same way.
 - `HAVING sum(amount) > 100000` is no ranking, so a first wave lists a sampled group as possibly missing, and not the three that pass. The label says that groups may be missing.
-- By its code, the console exports a labeled sample of groups as it shows it. A `FETCH` in the shell's `csv` format has no label notice, and so writes a partial list with its label columns.
 
 ## Without a finding
 
@@ -35,6 +35,8 @@ It had the code and the user docs, but not the authors' notes. Each defect below
 - An upgrade from 0.5.0, followed by repeated loads, `TRUNCATE`, a backup and a restore. The loader of 0.5.0 skips its own directories, and fails at any other.
 - `COPY TO` in the shell, with one replica down and with 11 of 32 partitions down: every row, or `53000`. psql and the HTTP API were not run.
 - 70 variants of a CSV file with quotes and line breaks: `--check` accepts and refuses the same ones as in 0.5.0.
+- The console's export, by its code. It runs no query, and saves the answer that the user has seen with its label. Every row has the label columns,
+  the file's name starts with `approximate`, and a result that the page truncates cannot be exported. It stays as it is.
 - Rankings by text keys, with `DISTINCT ON`, `LATERAL`, and a common table that is read twice. Split keys were not tried.
 - `EXPLAIN ANALYZE`, `profile` and `cohash.query_rounds`, for a role with a filtering view and a hidden key: queries, writes, `MERGE`, cursors, recursion and `COPY`.
 

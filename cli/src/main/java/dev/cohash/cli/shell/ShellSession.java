@@ -66,6 +66,7 @@ final class ShellSession implements AutoCloseable {
 
   private final Connection connection;
   private final ResultPrinter printer;
+  private final PartialCursors partialCursors = new PartialCursors();
   private volatile boolean running;
   private volatile boolean cancelled;
   private boolean quit;
@@ -254,6 +255,9 @@ final class ShellSession implements AutoCloseable {
       }
       Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
       Label label = printNotices(statement.getWarnings());
+      if (hasRows || PartialCursors.isCursorStatement(sql)) {
+        checkListingComplete(sql, label);
+      }
       long rowCount =
           hasRows ? printRows(statement.getResultSet(), label) : statement.getLargeUpdateCount();
       if (commits) {
@@ -278,9 +282,6 @@ final class ShellSession implements AutoCloseable {
 
   /** Returns the row count. */
   private long printRows(ResultSet result, @Nullable Label label) throws IOException, SQLException {
-    if (printer.isExport() && label != null) {
-      checkListingComplete(label);
-    }
     PageReader reader = new PageReader(result);
     List<List<@Nullable String>> rows = reader.readPage();
     do {
@@ -295,18 +296,31 @@ final class ShellSession implements AutoCloseable {
     return reader.getRowCount();
   }
 
-  private void checkListingComplete(Label label) throws SQLException {
-    if (!label.listsRowsInPart()) {
-      return;
+  /** Fails an export of a result that may lack rows, unless the session asked for a sample. */
+  private void checkListingComplete(String sql, @Nullable Label label) throws SQLException {
+    boolean usesCursor = PartialCursors.isCursorStatement(sql);
+    Label partialLabel =
+        (usesCursor || printer.isExport())
+                && label != null
+                && label.listsRowsInPart()
+                && !isSampleRequested()
+            ? label
+            : null;
+    if (usesCursor) {
+      partialLabel = partialCursors.recordStatement(sql, partialLabel);
     }
+    if (partialLabel != null && printer.isExport()) {
+      throw new SQLException(
+          "the export would have only the rows of %s; for every row, use COPY (query) TO STDOUT, or SET cohash.answer_mode = exact and a longer cohash.deadline; for these rows, select cohash_answer()"
+              .formatted(partialLabel.formatSummary()),
+          "53000");
+    }
+  }
+
+  private boolean isSampleRequested() throws SQLException {
     try (Statement statement = connection.createStatement();
-        ResultSet requestsSample = statement.executeQuery(SAMPLE_QUERY)) {
-      if (requestsSample.next() && !requestsSample.getBoolean(1)) {
-        throw new SQLException(
-            "the export would have only the rows of %s; for every row, use COPY (query) TO STDOUT, or SET cohash.answer_mode = exact and a longer cohash.deadline; for these rows, select cohash_answer()"
-                .formatted(label.formatSummary()),
-            "53000");
-      }
+        ResultSet result = statement.executeQuery(SAMPLE_QUERY)) {
+      return result.next() && result.getBoolean(1);
     }
   }
 

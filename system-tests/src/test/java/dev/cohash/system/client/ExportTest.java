@@ -85,16 +85,26 @@ class ExportTest {
       assertThat(copyOut(connection, "COPY (SELECT cohash_answer(), n FROM numbers) TO STDOUT"))
           .startsWith("approximate");
 
-      CommandResult listing =
-          CommandResult.runCommand(
-              "sql",
-              damaged.getSqlUrl(),
-              "--format=csv",
-              "-c",
-              "SET cohash.deadline = '2min'; TABLE numbers");
-      assertThat(listing.exitCode()).isOne();
-      assertThat(listing.output()).isEmpty();
-      assertThat(listing.errorOutput()).contains("ERROR 53000: the export would have only");
+      String declaration = "BEGIN; DECLARE Listing CURSOR FOR TABLE numbers; ";
+      for (String script :
+          List.of(
+              "TABLE numbers",
+              declaration + "FETCH ALL FROM listing; COMMIT",
+              declaration + "SET cohash.sample_percent = 50; FETCH 9 \"listing\" /* x */; COMMIT",
+              "DECLARE held CURSOR WITH HOLD FOR TABLE numbers; FETCH ALL held")) {
+        CommandResult listing = exportCsv(damaged, script);
+        assertThat(listing.exitCode()).as(script).isOne();
+        assertThat(listing.output()).isEmpty();
+        assertThat(listing.errorOutput()).contains("ERROR 53000: the export would have only");
+      }
+      for (String script :
+          List.of(
+              "SET cohash.sample_percent = 99; " + declaration,
+              declaration + "CLOSE listing; DECLARE listing CURSOR FOR SELECT 1; ")) {
+        CommandResult listing = exportCsv(damaged, script + "FETCH ALL listing; COMMIT");
+        assertThat(listing.exitCode()).as(listing.errorOutput()).isZero();
+        assertThat(listing.output().lines()).hasSizeGreaterThan(1);
+      }
     }
   }
 
@@ -148,6 +158,11 @@ class ExportTest {
     assertSqlState("53000", () -> execute(connection, COUNT_QUERY));
     assertThat(queryColumn(connection, "SELECT cohash_answer(), count(*) FROM sales"))
         .containsExactly("approximate");
+  }
+
+  private static CommandResult exportCsv(TestCluster source, String script) {
+    return CommandResult.runCommand(
+        "sql", source.getSqlUrl(), "--format=csv", "-c", "SET cohash.deadline = '2min'; " + script);
   }
 
   private static String copyOut(Connection connection, String sql)
