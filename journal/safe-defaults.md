@@ -23,6 +23,15 @@ A view of format 4 does not record whether its grant was explicit. Release 0.5.0
 
 The harness cannot share tables for all scripts: a `RESTORE` refuses a cluster that has default privileges, and five scripts expect a copy to be private. So regressions/public_tables.txt lists those that need it.
 
+These scripts of regressions/security no longer reach the code that they were written for. They pass because a new relation is private, and fail only if an automatic grant returns.
+They cannot go on that list, since an explicit default privilege rightly publishes their copies.
+
+| Scripts | Their trigger now |
+|---|---|
+| `copy_through_temporary_table_is_public`, `temporary_view_publishes_private_function`, `recursive_copy_publishes_masked_version` | Deleted with the inference |
+| `replaced_view_keeps_grant_after_revoke`, `concurrent_view_publishes_replacement` | Needs a view of an earlier release, which `upgraded_view_publishes_private_table` has |
+| `dbt_recreated_view_regains_public_grant` | Needs a default privilege of the role that runs dbt. A copy of the script with one passed. |
+
 ## Tests
 
 `AnswerModeDefaultTest.givesAdminEstimatesOnlyAsAMemberOfAnalysts`, the scenario `new_relations_are_private`, and `FormatCompatibilityTest`, which replays the logs and restores the backups of earlier releases.
