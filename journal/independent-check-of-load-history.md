@@ -24,6 +24,7 @@ It had the code and the user docs, but not the authors' notes. Each defect below
   If only a symbolic link supplied the value, naming the link's target returns the value's hash. A purge also keeps the paths.
 - Such a role does not recognize a stale partition directory that was copied, without its times, to a path with another spelling of its values.
 - After an upgrade, only an admin can reload a directory of which one table was created again (`upgraded_directory_refuses_recreated_table`).
+  The id's hashes cover both tables. Showing it would confirm guesses at the dropped rows, and without it the loader cannot tell that the other table's files are unchanged.
 - A ranking that needs all groups, such as one over a `ROLLUP`, mostly got only its label under deadlines below 1 s. On saturated cores about half got `53000` instead.
   The forms that were added above now behave the same way.
 - `HAVING sum(amount) > 100000` is no ranking, so a first wave lists a sampled group as possibly missing, and not the three that pass. The label says that groups may be missing.
